@@ -1,9 +1,19 @@
 package throng.proxy.shedding;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * How many reports of an epoch a proxy's loop and links carry with room to spare. That shows only
  * while they are full. It is measured only in an overload, since a fault fills them for a moment
  * too.
+ *
+ * <p>A queue may also stand because some host has stalled. Links that are full carry the same
+ * whenever they are, which is no more than is asked of them, and no less than they have carried
+ * before. So a limit lasts only once they have shown that twice. Any other is soon doubled, until
+ * they fill again. See {@code journal/stalls-and-thin-links.md}.
  */
 final class LinkPace {
   /** Batches that wait so long for their turn are in a queue that stands. */
@@ -11,22 +21,31 @@ final class LinkPace {
 
   private static final long TELLING_MILLIS = 500;
 
+  /** Two sends of each feed. */
+  private static final long PEAK_MILLIS = 1000;
+
   /** The rest is for tallies, journals, the ledger, and the share of a proxy that is slow. */
   private static final double USED = 0.4;
-
-  /** While it sheds, it tries so much more in each epoch. */
-  private static final double PROBE = 1.01;
-
-  /** The same, while its measure is of a loop that had carried no such load, and so was cold. */
-  private static final double COLD_PROBE = 1.15;
-
-  /** A loop is warm once it has carried a whole epoch of this part of what it is measured at. */
-  private static final double WARMING = 0.1;
 
   /** The load before the leap was carried, and may have grown so much. */
   private static final double USUAL_ROOM = 1.2;
 
+  /** Links that carry so many times their epoch's load are catching up after a stall. */
+  private static final double CATCHING_UP = 1.5;
+
+  /** Rates that differ by less are the same. */
+  private static final double ALIKE = 1.25;
+
+  /** After so many epochs with no queue, a limit is doubled in each. */
+  private static final int HELD_EPOCHS = 2;
+
+  /** The same, for links that have proved thin. Each try cuts one epoch's share as it runs. */
+  private static final int THIN_HELD_EPOCHS = 18;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LinkPace.class);
+
   private final long epochMillis;
+  private final Deque<Taken> lately = new ArrayDeque<>();
   private long rows;
   private long fullSince = Long.MAX_VALUE;
   private long rowsWhenFull;
@@ -35,12 +54,35 @@ final class LinkPace {
   /** Or 0, if it is not known. */
   private double reports;
 
-  private int wholeEpochs;
-  private double largestWhole;
-  private boolean cold;
+  /** The epochs that are left until it tries more. */
+  private int heldEpochs;
 
-  /** The epochs that have been decided since it was last measured. */
-  private int calmEpochs;
+  private Queueing queueing = new Queueing();
+
+  /** The rate at which the links last filled, and the epochs since they first did at that rate. */
+  private double filledAt;
+
+  private int epochsAlike;
+  private int wholeEpochs;
+  private double lastHeld;
+  private double lastWhole;
+  private double mostHeld;
+
+  private record Taken(long at, long rows) {}
+
+  /** What a queue has shown since the last decision. Rates are in reports an epoch. */
+  private static final class Queueing {
+    boolean stood;
+    double reportsBefore;
+
+    /** The load that the epoch was to have. That of a leap is not known. */
+    double asked;
+
+    double measured;
+
+    /** The rate of the best second. */
+    double peak;
+  }
 
   LinkPace(long epochMillis) {
     this.epochMillis = epochMillis;
@@ -59,6 +101,18 @@ final class LinkPace {
       rowsWhenFull = rows;
     }
     backedUp = now - TELLING_MILLIS >= fullSince;
+
+    lately.add(new Taken(now, rows));
+    while (lately.getFirst().at <= now - PEAK_MILLIS) {
+      Taken then = lately.remove();
+      if (queueing.stood) {
+        queueing.peak = Math.max(queueing.peak, rate(then.rows, now - then.at));
+      }
+    }
+  }
+
+  private double rate(long rowsBefore, long millis) {
+    return (double) (rows - rowsBefore) / (double) millis * (double) epochMillis;
   }
 
   /** Whether feeds are being held back, so that they may have far more than has come. */
@@ -66,28 +120,74 @@ final class LinkPace {
     return backedUp;
   }
 
-  /** While it is backed up, in an epoch that was to have so many reports. */
-  void measure(long now, double usual) {
-    double carried = (double) (rows - rowsWhenFull) / (double) (now - fullSince);
-    double measured = USED * carried * (double) epochMillis;
-    if (reports == 0) {
-      cold = largestWhole < WARMING * measured;
-      reports = USUAL_ROOM * usual;
-    } else if (cold && calmEpochs >= Pace.REMEMBERED) {
-      cold = false;
-      reports = 0;
+  /** Whether it has a limit, so that even a whole epoch may be only a try at more. */
+  boolean filledLately() {
+    return reports > 0;
+  }
+
+  /** While it is backed up, in an epoch that was to have so many reports, unless they leapt. */
+  void measure(long now, double usual, boolean leap) {
+    if (!queueing.stood) {
+      queueing.stood = true;
+      queueing.reportsBefore = reports;
+      if (reports == 0) {
+        reports = USUAL_ROOM * usual;
+      } else if (heldEpochs == 0) {
+        reports = Math.min(reports, lastHeld);
+      }
     }
-    reports = Math.max(reports, measured);
-    wholeEpochs = 0;
-    calmEpochs = 0;
+    queueing.asked = Math.max(queueing.asked, leap ? Double.POSITIVE_INFINITY : usual);
+    queueing.measured = Math.max(queueing.measured, USED * rate(rowsWhenFull, now - fullSince));
+    reports = Math.max(reports, queueing.measured);
   }
 
   /** Takes an epoch in which this proxy held so many reports. */
   void decided(boolean shed, double held) {
-    wholeEpochs = shed ? 0 : wholeEpochs + 1;
-    largestWhole = Math.max(largestWhole, shed ? 0 : held);
-    calmEpochs++;
-    reports = wholeEpochs >= Pace.REMEMBERED ? 0 : (cold ? COLD_PROBE : PROBE) * reports;
+    Queueing shown = queueing;
+    queueing = new Queueing();
+    epochsAlike++;
+    if (!shown.stood) {
+      tryMore();
+    } else if (shown.peak > CATCHING_UP * shown.asked) {
+      LOG.info("a queue of reports stood for a stall, and not for full links");
+      reports = shown.reportsBefore;
+      tryMore();
+    } else {
+      hold(shown);
+    }
+
+    wholeEpochs = shed || shown.stood ? 0 : wholeEpochs + 1;
+    lastHeld = held;
+    lastWhole = wholeEpochs > 0 ? held : lastWhole;
+    mostHeld = Math.max(mostHeld, held);
+    if (wholeEpochs >= Pace.REMEMBERED) {
+      reports = 0;
+      filledAt = 0;
+      mostHeld = held;
+    }
+  }
+
+  private void tryMore() {
+    heldEpochs = Math.max(0, heldEpochs - 1);
+    reports *= heldEpochs == 0 ? 2 : 1;
+  }
+
+  private void hold(Queueing shown) {
+    if (shown.peak > ALIKE * filledAt || filledAt > ALIKE * shown.peak) {
+      filledAt = shown.peak;
+      epochsAlike = 0;
+    }
+    boolean thin = epochsAlike >= Pace.REMEMBERED && ALIKE * shown.peak >= mostHeld;
+    if (thin) {
+      reports = Math.max(shown.measured, USUAL_ROOM * lastWhole);
+    }
+    heldEpochs = thin ? THIN_HELD_EPOCHS : HELD_EPOCHS;
+    LOG.info(
+        "its links {} full at {} reports an epoch; it takes {}, and tries more after {} epochs",
+        thin ? "are" : "seem",
+        (long) shown.peak,
+        (long) reports,
+        heldEpochs);
   }
 
   long reports() {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
@@ -93,6 +94,89 @@ class FullLinksTest {
     run(3, USUAL);
     assertThat(runEpoch(USUAL, 40).share).isEqualTo(Shedding.ALL);
     assertThat(run(2, USUAL)).allMatch(each -> each.share == Shedding.ALL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1", "10, 2", "40, 1", "40, 2", "90, 1"})
+  void aStallWhileItShedsIsOverWithinAMinute(int stalledSteps, int timesUsual) {
+    rampUp(timesUsual * USUAL);
+    runShedEpoch(timesUsual * USUAL, stalledSteps);
+
+    assertThat(run(8, timesUsual * USUAL).subList(5, 8)).allMatch(FullLinksTest::isWholeAndInTime);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 20", "1, 12", "2, 20", "2, 12", "8, 20"})
+  void soIsASpellInWhichItsHostIsSlow(int epochs, int timesSlower) {
+    rampUp(USUAL);
+    carried = CARRIED / timesSlower;
+    for (int each = 0; each < epochs; each++) {
+      runShedEpoch(USUAL, 0);
+    }
+    carried = CARRIED;
+
+    assertThat(run(8, USUAL).subList(5, 8)).allMatch(FullLinksTest::isWholeAndInTime);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void stallsThatComeAgainAndAgainDoNotKeepItShed(int period) {
+    rampUp(USUAL);
+    runShedEpoch(USUAL, 20);
+    for (int each = 1; each < 12; each++) {
+      runEpoch(USUAL, each % period == 0 ? 20 : 0);
+    }
+
+    assertThat(run(3, USUAL)).allMatch(FullLinksTest::isWholeAndInTime);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.3, 0", "2, 0", "5, 0", "2, 7"})
+  void linksThatAreReallyThinStayInTimeAndAreSeldomTried(double times, int stallEvery) {
+    run(3, USUAL);
+    run(8, (int) (times * CARRIED));
+    List<Outcome> later =
+        IntStream.range(1, 61)
+            .map(each -> stallEvery > 0 && each % stallEvery == 0 ? 15 : 0)
+            .mapToObj(stalledSteps -> runEpoch((int) (times * CARRIED), stalledSteps))
+            .toList();
+
+    assertThat(later).allMatch(each -> each.lateSteps <= 10);
+    assertThat(
+            later.stream()
+                .mapToDouble(each -> each.share * times / Shedding.ALL)
+                .average()
+                .orElseThrow())
+        .isGreaterThan(0.35);
+    assertThat(later)
+        .filteredOn(each -> each.share * times / Shedding.ALL > 0.6)
+        .hasSizeLessThan(10);
+    assertThat(run(3, USUAL).get(2).share).isEqualTo(Shedding.ALL);
+  }
+
+  @Test
+  void linksThatWereThinForMinutesAreFoundToBeMended() {
+    carried = CARRIED / 10;
+    run(12, USUAL);
+    carried = CARRIED;
+
+    assertThat(run(22, USUAL).get(21)).matches(FullLinksTest::isWholeAndInTime);
+  }
+
+  private static boolean isWholeAndInTime(Outcome outcome) {
+    return outcome.share == Shedding.ALL && outcome.lateSteps <= 10;
+  }
+
+  private void rampUp(int phonesAStep) {
+    for (int each = 0; each < 4; each++) {
+      runShedEpoch(phonesAStep, 0);
+    }
+  }
+
+  /** Another proxy, whose cores are cold, has it take two fifths of the phones. */
+  private void runShedEpoch(int phonesAStep, int stalledSteps) {
+    shedder.heard("other", Map.of((long) epoch, Shedding.ALL * 2 / 5), shedder.pace());
+    runEpoch(phonesAStep, stalledSteps);
   }
 
   private List<Outcome> run(int epochs, int phonesAStep) {
