@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -114,7 +115,8 @@ class FeedMessagesTest {
 
   private int newsBytes() {
     Network sealer = cluster.proxies.get(0).network();
-    Freeze freeze = new Freeze("proxy-0", FIRST - 1, world.nowMillis() / 10_000 - 1, null);
+    Freeze freeze =
+        new Freeze("proxy-0", FIRST - 1, world.nowMillis() / 10_000 - 1, null, Map.of());
     SourceNews news =
         world
             .await(sealer.call(cluster.proxies.get(0).node(), ProxyProtocol.FREEZE, freeze, 5000))

@@ -19,7 +19,7 @@ import throng.model.Node;
 public final class Shards {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
-  private static final int HOLDERS = 2;
+  public static final int HOLDERS = 2;
 
   public static final int BITS = 7;
   public static final int COUNT = 1 << BITS;

@@ -69,19 +69,23 @@ record TableCopier(
   private CompletableFuture<Copy> copy(
       TableRequest request, String source, Copy sofar, BooleanSupplier wanted) {
     BufferPool.Arena arena = pool.arena();
-    return copyParts(source, request, new Pieces(), arena, wanted)
-        .handle(
-            (table, failure) -> {
-              List<String> unanswered = new ArrayList<>(sofar.unanswered);
-              if (failure != null) {
-                unanswered.add(source);
-              }
-              if (failure != null || table.isEmpty()) {
-                arena.release();
-                return new Copy(null, unanswered);
-              }
-              return new Copy(table.get(), unanswered);
-            });
+    // One that is silent is passed over, but a copy that has begun outlasts a busy moment.
+    CompletableFuture<Optional<PhoneTable>> copied =
+        peers.up(source)
+            ? copyParts(source, request, new Pieces(), arena, wanted)
+            : unavailable(source + " is silent");
+    return copied.handle(
+        (table, failure) -> {
+          List<String> unanswered = new ArrayList<>(sofar.unanswered);
+          if (failure != null) {
+            unanswered.add(source);
+          }
+          if (failure != null || table.isEmpty()) {
+            arena.release();
+            return new Copy(null, unanswered);
+          }
+          return new Copy(table.get(), unanswered);
+        });
   }
 
   private CompletableFuture<Optional<PhoneTable>> copyParts(
@@ -91,11 +95,10 @@ record TableCopier(
       BufferPool.Arena arena,
       BooleanSupplier wanted) {
     if (!wanted.getAsBoolean()) {
-      return CompletableFuture.failedFuture(
-          new CallException(CallException.Code.UNAVAILABLE, "that table is no longer wanted"));
+      return unavailable("that table is no longer wanted");
     }
     return peers
-        .call(source, ProxyProtocol.FETCH_TABLE, request)
+        .work(source, ProxyProtocol.FETCH_TABLE, request)
         .thenCompose(
             part -> {
               if (!part.found()) {
@@ -129,6 +132,11 @@ record TableCopier(
                   new TableRequest(request.epoch(), request.shard(), request.table(), piece);
               return copyParts(source, next, sofar, arena, wanted);
             });
+  }
+
+  private static <T> CompletableFuture<T> unavailable(String reason) {
+    return CompletableFuture.failedFuture(
+        new CallException(CallException.Code.UNAVAILABLE, reason));
   }
 
   /** The part of a table that begins with one of its pieces. */

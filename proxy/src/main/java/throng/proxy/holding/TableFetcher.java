@@ -3,6 +3,7 @@ package throng.proxy.holding;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,8 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
 
 /**
  * Gets the phone tables that this proxy should have and lacks, and serves its own. It should have a
- * shard's if the last decision names it, or if feeds send that shard to it. It copies them one at a
- * time, in a race with a {@link TableRebuild} where there can be one.
+ * shard's if the last decision names it, if feeds send that shard to it, or if a sealer asks. It
+ * copies them one at a time, in a race with a {@link TableRebuild} where there can be one.
  */
 final class TableFetcher {
   static final long RETRY_MILLIS = 250;
@@ -49,6 +50,9 @@ final class TableFetcher {
 
   /** For each shard, a table that every other proxy has said that it lacks. */
   private final long[] lost = new long[Shards.COUNT];
+
+  /** The shards whose tables of the last decision a sealer has asked it to copy. */
+  private final Set<Integer> asked = new HashSet<>();
 
   private @Nullable Decision before;
   private @Nullable Decision decision;
@@ -82,6 +86,7 @@ final class TableFetcher {
     if (catchUp != null) {
       catchUp.follow(newest, reports);
     }
+    asked.clear();
     before = decision;
     decision = newest;
     decidedAt = loop.elapsedMillis();
@@ -109,6 +114,13 @@ final class TableFetcher {
     }
     rebuild = new TableRebuild(loop, copier, tables, newest, keepers, make);
     return rebuild.ended();
+  }
+
+  /** Copies some more of the last decision's tables, which the next epoch waits for. */
+  void alsoCopy(Set<Integer> shards) {
+    if (asked.addAll(shards)) {
+      poll();
+    }
   }
 
   /** The shards whose newest tables it lacks, and may yet make. */
@@ -194,6 +206,7 @@ final class TableFetcher {
         && decided.table() != lost[shard]
         && tables.find(shard, decided.table()).isEmpty()
         && (decided.holders().contains(self)
+            || asked.contains(shard)
             || isSentTo(self, peers.shards(), shard)
             || inherits(decided, shard));
   }

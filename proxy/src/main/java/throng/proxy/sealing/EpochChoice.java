@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.Node;
 import throng.model.Parameters;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerState;
@@ -89,7 +90,16 @@ final class EpochChoice {
 
   /** Whether sealing now would leave a table in one site, though its old holder has not failed. */
   boolean awaitsSecondTable() {
-    return scanned().filter(TallyPlan::awaitsSecondTable).isPresent();
+    return !awaitedSecondTables().isEmpty();
+  }
+
+  /** The shards of those tables. */
+  List<Integer> awaitedSecondTables() {
+    boolean othersLive =
+        peers.all().stream()
+            .map(Node::name)
+            .anyMatch(proxy -> !inventories.containsKey(proxy) && peers.inContact(proxy));
+    return scanned().map(each -> each.awaitedSecondTables(othersLive)).orElse(List.of());
   }
 
   /** Whether it is sure that nothing is lost, even of what no holder could be waited for. */

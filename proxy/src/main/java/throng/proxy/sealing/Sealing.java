@@ -49,6 +49,7 @@ final class Sealing {
   private final Parameters parameters;
   private final ClusterClock clock;
   private final LedgerClient ledgerClient;
+  private final TableWait tableWait;
   private long waitingSince = Long.MAX_VALUE;
   private long firstEndedAt = Long.MAX_VALUE;
   private long pausedUntil = Long.MIN_VALUE;
@@ -63,6 +64,7 @@ final class Sealing {
     this.ledgerClient = ledgerClient;
     loop = means.loop();
     peers = means.peers();
+    tableWait = new TableWait(means.lateProxies());
     after = ledgerClient.now().lastEpoch();
   }
 
@@ -81,12 +83,14 @@ final class Sealing {
     byte[] last =
         state.lastDecision().map(Decision::withoutMemory).map(Decision::encode).orElse(null);
     long expired = Math.max(after, Sealer.expired(clock, 0));
-    RollCall roll = new RollCall(peers, new Freeze(means.self(), expired, through, last));
+    RollCall roll =
+        new RollCall(peers, new Freeze(means.self(), expired, through, last, tableWait.copiers()));
     return means
         .stragglers()
         .among(roll.awaited())
         .thenCompose(
             late -> {
+              tableWait.noteLate(late);
               EpochChoice choice = choose(state, through, leastMark, roll);
               return late.isEmpty() || choice.isSettled()
                   ? completedFuture(choice)
@@ -122,6 +126,9 @@ final class Sealing {
 
   private CompletableFuture<Optional<Release>> seal(
       RollCall roll, EpochChoice choice, long through, boolean leading) {
+    if (leading && !stopped) {
+      tableWait.note(choice);
+    }
     if (stopped || choice.tooEarly() || !(leading ? mayGoOn(choice) : choice.losesNothing())) {
       return completedFuture(Optional.empty());
     }
