@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
  * <p>A queue may also stand because some host has stalled. Links that are full carry the same
  * whenever they are, which is no more than is asked of them, and no less than they have carried
  * before. So a limit lasts only once they have shown that twice. Any other is soon doubled, until
- * they fill again. See {@code journal/stalls-and-thin-links.md}.
+ * they fill again, but never past what single calls have shown that a link can carry. See {@code
+ * journal/stalls-and-thin-links.md}.
  */
 final class LinkPace {
   /** Batches that wait so long for their turn are in a queue that stands. */
@@ -36,6 +37,12 @@ final class LinkPace {
   /** Rates that differ by less are the same. */
   private static final double ALIKE = 1.25;
 
+  /** A limit is doubled only up to this part of what a link has shown, so thin ones stay clear. */
+  private static final double TRIED = 0.6;
+
+  /** Past that, it tries so much more in each epoch. */
+  private static final double PROBE = 1.01;
+
   /** After so many epochs with no queue, a limit is doubled in each. */
   private static final int HELD_EPOCHS = 2;
 
@@ -53,6 +60,9 @@ final class LinkPace {
 
   /** Or 0, if it is not known. */
   private double reports;
+
+  /** The reports of an epoch that one link has been seen to have room for. */
+  private double shownReports = Double.POSITIVE_INFINITY;
 
   /** The epochs that are left until it tries more. */
   private int heldEpochs;
@@ -90,6 +100,11 @@ final class LinkPace {
 
   void took(int more) {
     rows += more;
+  }
+
+  /** Takes the rows a millisecond that a link has been seen to carry. */
+  void shown(double rate) {
+    shownReports = rate * (double) epochMillis;
   }
 
   /** Takes for how long batches now wait. */
@@ -143,20 +158,20 @@ final class LinkPace {
 
   /** Takes an epoch in which this proxy held so many reports. */
   void decided(boolean shed, double held) {
-    Queueing shown = queueing;
+    Queueing seen = queueing;
     queueing = new Queueing();
     epochsAlike++;
-    if (!shown.stood) {
+    if (!seen.stood) {
       tryMore();
-    } else if (shown.peak > CATCHING_UP * shown.asked) {
+    } else if (seen.peak > CATCHING_UP * seen.asked) {
       LOG.info("a queue of reports stood for a stall, and not for full links");
-      reports = shown.reportsBefore;
+      reports = seen.reportsBefore;
       tryMore();
     } else {
-      hold(shown);
+      hold(seen);
     }
 
-    wholeEpochs = shed || shown.stood ? 0 : wholeEpochs + 1;
+    wholeEpochs = shed || seen.stood ? 0 : wholeEpochs + 1;
     lastHeld = held;
     lastWhole = wholeEpochs > 0 ? held : lastWhole;
     mostHeld = Math.max(mostHeld, held);
@@ -169,23 +184,25 @@ final class LinkPace {
 
   private void tryMore() {
     heldEpochs = Math.max(0, heldEpochs - 1);
-    reports *= heldEpochs == 0 ? 2 : 1;
+    if (heldEpochs == 0 && reports > 0) {
+      reports = Math.max(PROBE * reports, Math.min(2 * reports, TRIED * shownReports));
+    }
   }
 
-  private void hold(Queueing shown) {
-    if (shown.peak > ALIKE * filledAt || filledAt > ALIKE * shown.peak) {
-      filledAt = shown.peak;
+  private void hold(Queueing seen) {
+    if (seen.peak > ALIKE * filledAt || filledAt > ALIKE * seen.peak) {
+      filledAt = seen.peak;
       epochsAlike = 0;
     }
-    boolean thin = epochsAlike >= Pace.REMEMBERED && ALIKE * shown.peak >= mostHeld;
+    boolean thin = epochsAlike >= Pace.REMEMBERED && ALIKE * seen.peak >= mostHeld;
     if (thin) {
-      reports = Math.max(shown.measured, USUAL_ROOM * lastWhole);
+      reports = Math.max(seen.measured, USUAL_ROOM * lastWhole);
     }
     heldEpochs = thin ? THIN_HELD_EPOCHS : HELD_EPOCHS;
     LOG.info(
         "its links {} full at {} reports an epoch; it takes {}, and tries more after {} epochs",
         thin ? "are" : "seem",
-        (long) shown.peak,
+        (long) seen.peak,
         (long) reports,
         heldEpochs);
   }

@@ -99,6 +99,7 @@ class FullLinksTest {
   @ParameterizedTest
   @CsvSource({"10, 1", "10, 2", "40, 1", "40, 2", "90, 1"})
   void aStallWhileItShedsIsOverWithinAMinute(int stalledSteps, int timesUsual) {
+    shedder.linksCarry((double) CARRIED * Rows.BYTES / STEP_MILLIS);
     rampUp(timesUsual * USUAL);
     runShedEpoch(timesUsual * USUAL, stalledSteps);
 
@@ -152,6 +153,19 @@ class FullLinksTest {
         .filteredOn(each -> each.share * times / Shedding.ALL > 0.6)
         .hasSizeLessThan(10);
     assertThat(run(3, USUAL).get(2).share).isEqualTo(Shedding.ALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.3, 2, 5})
+  void linksThatCallsShowToBeThinAreNotFilledAgain(double times) {
+    shedder.linksCarry((double) CARRIED * Rows.BYTES / STEP_MILLIS);
+    run(3, USUAL);
+    run(3, (int) (times * CARRIED));
+
+    assertThat(run(30, (int) (times * CARRIED)))
+        .allMatch(each -> each.lateSteps == 0)
+        .extracting(each -> each.share * times / Shedding.ALL)
+        .allMatch(used -> used > 0.35 && used < 0.85);
   }
 
   @Test
