@@ -77,10 +77,6 @@ final class ParcelReplicator {
     return thinLinks.thin();
   }
 
-  double linkRate() {
-    return thinLinks.shownRate();
-  }
-
   /** Gives whether every parcel has a second copy. */
   CompletableFuture<Boolean> copy(Batch batch) {
     return copy(batch, Set.of());

@@ -59,11 +59,6 @@ public final class ReportIntake {
     return replicator.onThinLinks();
   }
 
-  /** The bytes a millisecond that a link to another site has been seen to carry. */
-  public double linkRate() {
-    return replicator.linkRate();
-  }
-
   /** For how long batches now wait for their turn. */
   public long waitMillis() {
     return window.waitMillis();

@@ -21,7 +21,7 @@ import throng.proxy.wire.ProxyProtocol.Padding;
 
 /**
  * The holders whose links carry their share of this proxy's copies, but could not carry what
- * another proxy's loss would add. Only {@code status} goes by that, and the shedder by the rates.
+ * another proxy's loss would add. Only {@code status} goes by the result.
  *
  * <p>A copy that is quick for its size proves its link. A slow one may be too small to tell, as
  * when the link is long. Then the link is measured, with padding that doubles until it can tell.
@@ -82,7 +82,6 @@ final class ThinLinks {
     Sample largest = Sample.NONE;
     int underWay;
     int provenFor = SAMPLES;
-    double provenRate;
     int failures;
     int restsFor;
     long paddingBytes;
@@ -111,7 +110,6 @@ final class ThinLinks {
       rates.add(rate);
       if (rate >= neededRate) {
         provenFor = Math.max(provenFor, largest.padded ? PADDED_SAMPLES : SAMPLES);
-        provenRate = largest.padded ? rate : provenRate;
         failures = 0;
         paddingBytes = 0;
       } else if (millis >= NOISE_MILLIS + NOISE_ROUND_TRIPS * empty) {
@@ -165,18 +163,6 @@ final class ThinLinks {
           }
         });
     return thin;
-  }
-
-  /** The bytes a millisecond that the median link has lately shown, or infinity with no sample. */
-  double shownRate() {
-    double[] rates =
-        links.values().stream()
-            .mapToDouble(
-                link -> Math.max(link.bestRate(), link.provenFor > 0 ? link.provenRate : 0))
-            .filter(rate -> rate > 0)
-            .sorted()
-            .toArray();
-    return rates.length == 0 ? Double.POSITIVE_INFINITY : rates[rates.length / 2];
   }
 
   /** A copy that shares its link says nothing. Padding is so large that it does. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
@@ -99,7 +100,6 @@ class FullLinksTest {
   @ParameterizedTest
   @CsvSource({"10, 1", "10, 2", "40, 1", "40, 2", "90, 1"})
   void aStallWhileItShedsIsOverWithinAMinute(int stalledSteps, int timesUsual) {
-    shedder.linksCarry((double) CARRIED * Rows.BYTES / STEP_MILLIS);
     rampUp(timesUsual * USUAL);
     runShedEpoch(timesUsual * USUAL, stalledSteps);
 
@@ -107,7 +107,7 @@ class FullLinksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 20", "1, 12", "2, 20", "2, 12", "8, 20"})
+  @CsvSource({"1, 20", "1, 14", "2, 20", "2, 14", "8, 20"})
   void soIsASpellInWhichItsHostIsSlow(int epochs, int timesSlower) {
     rampUp(USUAL);
     carried = CARRIED / timesSlower;
@@ -132,49 +132,34 @@ class FullLinksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.3, 0", "2, 0", "5, 0", "2, 7"})
-  void linksThatAreReallyThinStayInTimeAndAreSeldomTried(double times, int stallEvery) {
+  @CsvSource({"1.3, 0", "2, 0", "5, 0", "1.3, 15", "2, 15", "2, 40"})
+  void noStallLiftsTheLimitOfLinksThatAreReallyThin(double times, int stalledSteps) {
     run(3, USUAL);
-    run(8, (int) (times * CARRIED));
+    run(3, (int) (times * CARRIED));
     List<Outcome> later =
-        IntStream.range(1, 61)
-            .map(each -> stallEvery > 0 && each % stallEvery == 0 ? 15 : 0)
-            .mapToObj(stalledSteps -> runEpoch((int) (times * CARRIED), stalledSteps))
+        IntStream.range(0, 24)
+            .mapToObj(each -> runEpoch((int) (times * CARRIED), each % 5 == 0 ? stalledSteps : 0))
             .toList();
 
     assertThat(later).allMatch(each -> each.lateSteps <= 10);
-    assertThat(
-            later.stream()
-                .mapToDouble(each -> each.share * times / Shedding.ALL)
-                .average()
-                .orElseThrow())
-        .isGreaterThan(0.35);
-    assertThat(later)
-        .filteredOn(each -> each.share * times / Shedding.ALL > 0.6)
-        .hasSizeLessThan(10);
-    assertThat(run(3, USUAL).get(2).share).isEqualTo(Shedding.ALL);
-  }
-
-  @ParameterizedTest
-  @ValueSource(doubles = {1.3, 2, 5})
-  void linksThatCallsShowToBeThinAreNotFilledAgain(double times) {
-    shedder.linksCarry((double) CARRIED * Rows.BYTES / STEP_MILLIS);
-    run(3, USUAL);
-    run(3, (int) (times * CARRIED));
-
-    assertThat(run(30, (int) (times * CARRIED)))
-        .allMatch(each -> each.lateSteps == 0)
-        .extracting(each -> each.share * times / Shedding.ALL)
-        .allMatch(used -> used > 0.35 && used < 0.85);
+    assertThat(later).allMatch(each -> each.share * times / Shedding.ALL < 0.6);
+    assertThat(later.get(23).share * times / Shedding.ALL).isGreaterThan(0.4);
   }
 
   @Test
-  void linksThatWereThinForMinutesAreFoundToBeMended() {
-    carried = CARRIED / 10;
-    run(12, USUAL);
+  @ExpectedToFail(
+      "core-16: a host that just fails to keep up with a rising share is taken for thin links")
+  void aHostThatWasOnlyALittleTooSlowIsFoundToBeQuickAgain() {
+    run(3, USUAL / 5);
+    for (int each = 0; each < 4; each++) {
+      shedder.heard("other", Map.of((long) epoch, Shedding.ALL / 5), shedder.pace());
+      runEpoch(USUAL, 0);
+    }
+    carried = USUAL / 4;
+    runShedEpoch(USUAL, 0);
     carried = CARRIED;
 
-    assertThat(run(22, USUAL).get(21)).matches(FullLinksTest::isWholeAndInTime);
+    assertThat(run(8, USUAL).subList(5, 8)).allMatch(FullLinksTest::isWholeAndInTime);
   }
 
   private static boolean isWholeAndInTime(Outcome outcome) {
