@@ -147,16 +147,11 @@ class FullLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "core-16: a host that just fails to keep up with a rising share is taken for thin links")
-  void aHostThatWasOnlyALittleTooSlowIsFoundToBeQuickAgain() {
+  @ExpectedToFail("core-16: a host that is slow just as the load leaps is taken for thin links")
+  void aSlowSpellInALeapIsOverWithinAMinute() {
     run(3, USUAL / 5);
-    for (int each = 0; each < 4; each++) {
-      shedder.heard("other", Map.of((long) epoch, Shedding.ALL / 5), shedder.pace());
-      runEpoch(USUAL, 0);
-    }
-    carried = USUAL / 4;
-    runShedEpoch(USUAL, 0);
+    carried = CARRIED / 10;
+    runEpoch(USUAL, 0);
     carried = CARRIED;
 
     assertThat(run(8, USUAL).subList(5, 8)).allMatch(FullLinksTest::isWholeAndInTime);
