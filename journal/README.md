@@ -86,6 +86,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reports that come late](late-reports.md)
 - [Shedding an overload](shedding.md)
 - [Shedding a leap before it is taken in](shedding-a-leap.md)
+- [Telling a stall from thin links](stalls-and-thin-links.md)
 - [An hour's carry](an-hours-carry.md)
 - [Going on sealing when the cores run out](overload.md)
 - [A country on eight cores](country-on-eight-cores.md)

@@ -128,6 +128,8 @@ Starved cores are as they were.
 
 ## A stall while it sheds
 
-`LinkPace` takes any queue that stands for 0.8 s in a shed epoch for full links, and then allows two fifths of what came through, and 1% more in each epoch. So a busy host can keep a cluster half shed for ten minutes.
-A cold loop's measure now rises quickly, but a second stall still sets it for good. [One cold start in three](a-hundred-million-phones.md#the-second-trial) showed that pattern; its pace was not logged. It has no test yet.
-Letting every measure rise quickly would fill links that are really thin every two minutes, and must be tried on separate machines first.
+`LinkPace` took any queue that stands for 0.8 s in a shed epoch for full links, and then allowed two fifths of what came through, and 1% more in each epoch. So a busy host could keep a cluster half shed for ten minutes.
+A cold loop's measure rose quickly, but a second stall still set it for good. [One cold start in three](a-hundred-million-phones.md#the-second-trial) showed that pattern; its pace was not logged.
+
+**That is mostly fixed.** A measure is now [taken back if the links are seen to carry far more](stalls-and-thin-links.md). Letting it rise quickly was tried on separate machines, and failed.
+A host that is slow just as the load leaps still sets it, and a leap on links of 60 Mbit/s is late.

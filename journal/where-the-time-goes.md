@@ -230,7 +230,7 @@ In the last build's run a proxy had 1.4 to 2.4 of its 8 cores busy, 0.6 to 1.0 o
 
 ## What stands in the way
 
-- **The wait for a starved standby's tables has no bound** (core-61). It had a part in all three stalls of over 20 s.
+- **The wait for a starved standby's tables has no bound** (core-61). It had a part in all three stalls of over 20 s. It has since been [hedged](bug-core-61-an-epoch-waits-for-a-starved-standby.md#the-fix).
 - **Two slow proxies in two sites are not hedged,** since a shard has no third holder. The last scan is 0.5 to 0.8 s behind the typical one.
 - **The leader's link.** It sends a release of 4 MB to 14 followers, and 12 MB to storage. From judging to counting takes 0.4 to 0.8 s, against a limit of 0.07. Nobody can race a slow leader's commit, and [core-6](bug-core-6-a-slow-leader-makes-counts-late.md) is untouched.
 - **Memory at 500 million.** Ten proxies of `-Xmx30g` are too few for their tables. We estimate that it takes 18 proxies to outlive a site, and have not run that.
