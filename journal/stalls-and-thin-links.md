@@ -23,8 +23,8 @@ Each pair of proxies had 60 Mbit/s, and 4 million phones leapt to 28 million. Ea
 
 | Rule | The slowest verdict | The build before, beside it |
 |---|---|---|
-| **Failed:** double the limit until the links fill twice at one rate (`@1`) | 16.6 s, and 15.9 s for the epoch before the try | 17.6 s, as its leap's backlog ended, and then 15.5 s |
-| **Failed:** and only up to what single calls have shown of a link (`@2`) | **47.8 s, and 660,000 reports lost** | 13.7 s |
+| **Failed:** double the limit until the links fill twice at one rate (`c7dc2489`) | 16.6 s, and 15.9 s for the epoch before the try | 17.6 s, as its leap's backlog ended, and then 15.5 s |
+| **Failed:** and only up to what single calls have shown of a link (`017986cb`) | **47.8 s, and 660,000 reports lost** | 13.7 s |
 | Today's | 13.4 s. All three proxies judged the links full. | 12.1 s |
 
 ### A stall while it sheds
