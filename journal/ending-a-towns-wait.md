@@ -48,3 +48,8 @@ These were reasoned, not built.
 - A crowd that moves while all proxies restart leaves its town `null` for a minute for each 2%.
 - If over half a town, or over 2% of a feed evenly, switches off in a kill, that is still `false` until the number is back or the source is retired.
 - The census lists at most 16,384 gains of each level, and none while nothing grows.
+
+## Measured
+
+All of it is in virtual time. In 21 lives of `HealthyLivesTest`, none of 1,184 whole epochs was `false` or `null`, before these rules or after. Those lives have no stadium, so they show only that nothing else was lost.
+`RandomFeedsTest`'s 200 seeds and `RandomLivesTest`'s 42 pass. In `ShortTownsTest`, a town of 6,000 that loses 4% in a kill is `false` at 50 s, `null` at 70 s, and `true` at 170 s.

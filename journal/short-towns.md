@@ -18,6 +18,7 @@ The tables know where the phones were that did not return. They can't tell a tow
 
 So a sender is forgotten once its source has its number, and one town no longer keeps every other tile's switched-off phones missing.
 The same list has the towns of an upgrade from 0.6.0, and the whole service area after one from 0.4.0.
+[Later rules](ending-a-towns-wait.md) changed when a wait ends, and what a surge or lost tables excuse.
 
 | Case | What stands in for the missing phones |
 |---|---|
