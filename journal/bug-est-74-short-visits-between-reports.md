@@ -82,6 +82,8 @@ Both ran before the third cause was fixed, which changes nothing at 10 s epochs.
 **Cost.** Ranges at places are wide: a median 47 to 78% of the truth in Port Ansel. A day's question that names a place also reads that place's block of each hour, and `place:*` all 384.
 A median within a few seconds of a bin's edge may fall on either side.
 
+The dither goes by the cluster's phone key, so the checker's medians differ from run to run. They can be off by 32 s and 5.83% at most, for any key, and it allows 60 s and 7%.
+
 ## Wrong guesses
 
 - That the dither would mend travel times too. It did with no holdback (2.9/8.5%), but at 4 million they were as before. Their signed error then showed the third cause.
