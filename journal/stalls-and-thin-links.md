@@ -42,7 +42,7 @@ Two other runs, with all threads, showed no difference: the share was near the w
 ## In the model
 
 `FullLinksTest` has stalls of 1 to 9 s, hosts that are slow for up to 80 s, and stalls that recur. All five cases of single stalls and all five of recurring ones failed before; the share stayed near 51 to 54%. It is now whole within a minute.
-No stall lifts the limit of links that are really thin.
+The first fact alone passes every case but `andOneThatOutlastsItsQueue`. No stall lifts the limit of links that are really thin.
 
 ## Wrong guesses
 

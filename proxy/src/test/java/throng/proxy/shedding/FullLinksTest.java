@@ -109,11 +109,26 @@ class FullLinksTest {
   @ParameterizedTest
   @CsvSource({"1, 20", "1, 14", "2, 20", "2, 14", "8, 20"})
   void soIsASpellInWhichItsHostIsSlow(int epochs, int timesSlower) {
+    run(3, USUAL / 5);
     rampUp(USUAL);
     carried = CARRIED / timesSlower;
     for (int each = 0; each < epochs; each++) {
       runShedEpoch(USUAL, 0);
     }
+    carried = CARRIED;
+
+    assertThat(run(8, USUAL).subList(5, 8)).allMatch(FullLinksTest::isWholeAndInTime);
+  }
+
+  /** No backlog is left to show how quick the host is again. */
+  @Test
+  void andOneThatOutlastsItsQueue() {
+    run(3, USUAL / 5);
+    rampUp(USUAL);
+    carried = CARRIED / 20;
+    runShedEpoch(USUAL, 0);
+    shedder.heard("other", Map.of((long) epoch, Shedding.ALL / 50), shedder.pace());
+    runEpoch(USUAL, 0);
     carried = CARRIED;
 
     assertThat(run(8, USUAL).subList(5, 8)).allMatch(FullLinksTest::isWholeAndInTime);
