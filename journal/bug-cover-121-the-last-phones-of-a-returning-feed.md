@@ -11,12 +11,13 @@ The passing runs gave it away too: their worst errors were spread evenly from 0.
 |---|---|---|
 | 0.9% of the town was excused as switched off. The source was young, and its five samples of run-outs were 0, 62, 45, 3 and 9 phones: two of phones that it had heard only once, and the last from the fault's own first epoch. The usual number was 1 or 2, and 9 were excused in each epoch. | Among up to eight samples, those of the first three that are over three times the usual share are left out, and the lower median of the rest counts. | None was seen. |
 | Missing phones show from about 160, which is 2% of the smallest area. When they did not show, a sender that had returned had no known ground, so nothing was `false`. | It stays watched while it lacks phones, as it is before they show. | Its phones are counted by tile for up to a carry longer. |
-| If the town was `false` all the same, its `coverage` was 0.9999. That was [test-26](bug-test-26-missing-rules-and-loads.md)'s error too. | Where a sender lacks phones and some ground is short, the service area's held-back number shows from about 80. | Storage sees that number, and its shares, for losses of 100 to 160 phones too. |
+| If the town was `false` all the same, its `coverage` was 0.9999. | Where a sender lacks phones and some ground is short, the service area's held-back number shows from about 80. | Storage sees that number, and its shares, for losses of 100 to 160 phones too. |
 
 **The checker asked too much of one area.** All the errors near 0.02 were of one polygon. It holds the town, and 1% of its phones are in districts beside it that lost nobody.
 That was too few to make its tiles uneven, so the checker held it to 0.02. But a gateway gives it its ground's share of those districts, which is 2,300 phones where it has 100.
 So its loss reads a fifth too low, until that could be 0.025 and the `coverage` is withheld. It is across the edge of a loss, where [the promise](../docs/promises.md) is 0.05.
-An area now counts as uneven if it has phones in a district that lost under a tenth of its share. The town's circle and district are still held to 0.02, and the circle's worst error had been 0.013.
+An area with even tiles is now held to 0.05, in every epoch, if it has phones in a district that lost under a tenth of its share.
+At first it counted as uneven, of which one in 20 may be off by any amount. A second model read the change, and found that looser than need be. The town's circle and district are still held to 0.02, and the circle's worst error had been 0.013.
 
 **What lost.** The less of the last two samples, for a young source, ended the virtual failures too. But run-outs that come in batches have samples of 0 between them,
 and two seeds of `RandomFeedsTest` got a `coverage` that was too low, or none. So they did if that applied only where it was under half the median.

@@ -21,4 +21,6 @@ The cluster's secrets are still random, and so is the holdback: a way to make ke
 
 **Still open.** `PromisesIT` fails on shared cores, since the cluster is then really late. At a load average of about 140 on 32 cores, its larger night counted two epochs 22 s late, with no fault.
 The record check can raise a false alarm at a tile's edge. Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
-No test is marked, since these fail only now and then.
+Its larger night also sheds at first if it shares four cores with another run. It passed alone on four, and CI gives it eight.
+
+**Test.** `CompletenessCheckTest.aCoverageMayAllowForPhonesThatWereHandedOverLate` is marked, for [the right coverage that is found too low](bug-core-52-two-short-totals.md#that-runs-coverages).

@@ -106,7 +106,7 @@ phones: the newest report wins, and is carried and moved. Where a fault hides a 
 | P3 | Every count and heat map equals a plain scan of storage, for areas and places, but for what is listed below. CSV and CAMARA restate such a count. The true number lies within `min` and `max`, and `estimate` within its own range. | summing without one partition; mapping the wrong epoch; keeping the caches of a fork |
 | | The phones fill every object, with no refused report and no phone twice. No place's number exceeds the phones that were there, or is further under them than the holdback allows. Each `duplicate`, `late`, `inaccurate` and `outside` is right. | letting an older report win; not moving a carried phone; counting visitors twice |
 | | In each area that is asked about, each epoch's `complete` is what the rule makes of the record, wherever [the record decides that](#where-the-record-leaves-complete-open). It is `false` with over 2% of 8,000 phones kept out. | ignoring a break, a lost table, `max-delay` or `min-phones`; doubling `min-phones`; settling one epoch too soon or too late; taking a deploy, or phones that switch off, for a loss |
-| | `coverage` is as near to the share of the area's phones that were counted as is promised, and is a number for the whole service area, and where the area's districts all lost the same share. If a stopped feed is the run's only fault, it is `null` only for cutting an uneven loss. | missing too few; never knowing the loss |
+| | `coverage` is as near to the share of the area's phones that were counted as is promised, and is a number for the whole service area, and where the area's districts all lost the same share. An area whose tiles lost evenly is held to 0.02, or to 0.05 if it has phones in a district that was spared. If a stopped feed is the run's only fault, it is `null` only for cutting an uneven loss. | missing too few; never knowing the loss |
 | P4 | Closed answers are asked again during the faults, and of every gateway at the end. Gateways agree on every open answer from the same epoch. No epoch is published before it has truly ended. | closing a window early; following a clock's jump |
 | P5 | Each frame from a proxy is exactly the encoding of blocks, a manifest or a catalog, or reads back the places of an epoch that storage has. An expiry mark follows from the manifests. Each region has k users, and the minimum area of served ground. A listed patch has had k phones in it, or is ground that the operator declared, and each of its numbers is 0 or at least k. A manifest has no part that the checker has no rule for. A catalog's sources have no limits that nobody set. Frames, files, logs and metrics are searched for phones' names, hashes and positions. | releasing k - 1 users as k; logging a position |
 | | What the pools hold back has the stated mean, and varies. The total includes the sparse, and those without a position. A patch's counted, missing and lapsed phones are held back, and so are a manifest's phones with no position or velocity, in doubt, or in blank tiles. Those, and a place's notes, are blank or at least k, and no more than there were. | forgetting the holdback; holding back a constant; leaving the sparse out of the total; stating the very phones of a patch, or of the blank tiles |

@@ -15,12 +15,18 @@ import throng.model.Grid;
 /**
  * The phones that belong in one area and epoch, and how many of them were kept out.
  *
- * @param even whether each tile that the area's phones are in lost the same share as the area, and
- *     it reaches into no district that was spared
+ * @param even whether each tile that the area's phones are in lost the same share as the area
+ * @param crossesEdge whether some of its phones, however few, are in a district that was spared
  * @param inside whether all the tiles of the districts that it meets did too. Otherwise it may be
  *     at the edge of a loss, as far as the stored patches can tell.
  */
-record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even, boolean inside) {
+record AreaPhones(
+    BitSet phones,
+    long fewestOut,
+    long mostOut,
+    boolean even,
+    boolean crossesEdge,
+    boolean inside) {
   /** How far the tiles of an even loss differ from it, beyond chance, as a root mean square. */
   private static final double MOST_UNEVEN = 0.01;
 
@@ -71,17 +77,18 @@ record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even, boo
     long fewest = in.keptOut + Math.max(0, missing - out.unknown - in.optional - out.optional);
     long most = in.keptOut + Math.max(0, Math.min(in.unknown, missing));
     BitSet districts = area.districts(grid);
-    boolean even =
-        isEven(Maps.filterKeys(tiles, met::get).values(), in)
-            && met.stream()
-                .map(grid::district)
-                .distinct()
-                .noneMatch(district -> isSpared(requireNonNull(byDistrict.get(district)), in));
+    boolean even = isEven(Maps.filterKeys(tiles, met::get).values(), in);
+    boolean crossesEdge =
+        met.stream()
+            .map(grid::district)
+            .distinct()
+            .anyMatch(district -> isSpared(requireNonNull(byDistrict.get(district)), in));
     tiles.keySet().removeIf(tile -> !districts.get(grid.district(tile)));
-    return new AreaPhones(phones, fewest, most, even, even && isEven(tiles.values(), in));
+    return new AreaPhones(
+        phones, fewest, most, even, crossesEdge, even && isEven(tiles.values(), in));
   }
 
-  /** Whether it lost under a tenth of the area's share. The area is then across the loss's edge. */
+  /** Whether it lost under a tenth of the area's share. */
   private static boolean isSpared(Tally district, Tally area) {
     return district.all >= SHOWING
         && 10.0 * district.keptOut / district.all < (double) area.keptOut / area.all;

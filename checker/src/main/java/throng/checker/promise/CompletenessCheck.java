@@ -315,10 +315,11 @@ public final class CompletenessCheck {
       findings.count("coverages_checked_under_1", 1);
       double error = truth.error(said.value());
       String numbers = "%.4f for %.4f".formatted(said.value(), 1 - truth.leastLoss());
+      boolean atEdge = truth.crossesEdge() && area.ground != Ground.CLEAN_WHOLE;
       findings.highest(
-          even ? "coverage_error_even_per_10000" : "coverage_error_uneven_per_10000",
+          even && !atEdge ? "coverage_error_even_per_10000" : "coverage_error_uneven_per_10000",
           Math.round(error * 10_000));
-      if (even && error > ERROR_IF_EVEN) {
+      if (even && error > (atEdge ? ERROR_IF_UNEVEN : ERROR_IF_EVEN)) {
         flaw("coverage is off", epoch, numbers);
       } else if (!even) {
         uneven++;

@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Presence;
 import throng.checker.evidence.Reading;
@@ -34,6 +36,7 @@ import throng.model.Source;
 /** One source, whose 10,000 phones each report once an epoch. The carry is three epochs. */
 class CompletenessCheckTest {
   private static final int PHONES = 10_000;
+  private static final int NEXT_DISTRICT = -16 * SmallRun.NEXT_TILE;
   private static final Completeness UNKNOWN = Completeness.everywhere(State.UNKNOWN);
   private static final Source FEED = Source.named("feed", null);
 
@@ -42,11 +45,13 @@ class CompletenessCheckTest {
   private Ground ground = Ground.CLEAN;
   private List<Source> catalog = List.of();
   private boolean usedBefore;
+  private IntPredicate abroad = phone -> false;
 
   private enum Fate {
     COUNTED,
     OFF,
     LOST_UPSTREAM,
+    HANDED_OVER_LATE,
     UNAVAILABLE,
     INVALID,
     POOR,
@@ -132,6 +137,34 @@ class CompletenessCheckTest {
           .asString()
           .startsWith("P3: coverage is");
     }
+  }
+
+  /** The town loses 5%. One phone in 50 is in another district, which loses nobody. */
+  @Test
+  void anAreaThatJustCrossesTheEdgeOfALossMayNeverBeOffByOverATwentieth() {
+    abroad = phone -> phone % 50 == 49;
+    loseToAFault(5);
+
+    assertThat(findings(epoch -> epoch > 7 ? lost(0.08) : epoch == 7 ? lost(0.025) : null))
+        .isEmpty();
+    assertThat(findings(epoch -> epoch == 9 ? lost(0.11) : epoch > 6 ? lost(0.04) : null))
+        .singleElement()
+        .asString()
+        .startsWith("P3: coverage is off");
+  }
+
+  /** A fifth of the phones' reports of epochs 5 to 8 are handed over too late to count. */
+  @Test
+  @ExpectedToFail("test-27: phones that the checker's own sender keeps out are not missed")
+  void aCoverageMayAllowForPhonesThatWereHandedOverLate() {
+    send(
+        (phone, millis) ->
+            phone % 5 == 0 && millis / 10_000 >= 5 && millis / 10_000 <= 8
+                ? Fate.HANDED_OVER_LATE
+                : Fate.COUNTED);
+
+    assertThat(findings(Map.of(7L, lost(0.1), 8L, lost(0.2))))
+        .noneMatch(finding -> finding.contains("coverage is off"));
   }
 
   @Test
@@ -351,15 +384,20 @@ class CompletenessCheckTest {
         // The first report comes well inside its epoch, whatever the feed's clock says.
         Fate fate = millis < 600 ? Fate.OFF : story.of(phone, millis);
         if (fate != Fate.OFF) {
-          Reading at = run.at(millis - (fate == Fate.THREE_SECONDS_OLD ? 3_000 : 0), 0, 0);
+          Reading at =
+              run.at(
+                  millis - (fate == Fate.THREE_SECONDS_OLD ? 3_000 : 0),
+                  abroad.test(phone) ? NEXT_DISTRICT : 0,
+                  0);
+          long sent = fate == Fate.HANDED_OVER_LATE ? millis + 45_000 : millis;
           sheet.send(
               phone,
               fate == Fate.NO_FIX
                   ? at.withNoFix()
                   : new Reading(
                       at.timeMillis(), at.longitude(), at.latitude(), 0, 0, fate == Fate.POOR),
-              millis);
-          sheet.answer(phone, verdict(fate), epoch, millis + 11_000);
+              sent);
+          sheet.answer(phone, verdict(fate), epoch, sent + 11_000);
         }
         if (fate == Fate.LOST_UPSTREAM) {
           sheet.loseUpstream(phone, epoch);
@@ -371,6 +409,7 @@ class CompletenessCheckTest {
   private static Verdict verdict(Fate fate) {
     return switch (fate) {
       case COUNTED, THREE_SECONDS_OLD -> COUNTED;
+      case HANDED_OVER_LATE -> Verdict.LATE;
       case INVALID -> Verdict.INVALID;
       case POOR, NO_FIX -> Verdict.INACCURATE;
       default -> UNAVAILABLE;
