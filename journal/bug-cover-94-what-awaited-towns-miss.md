@@ -1,7 +1,7 @@
 # cover-94: what awaited towns miss
 
 **Found by** a model that read [the rule](short-towns.md), and wrote none of it. It then [showed each kind on real processes](review-of-towns-repair-and-sheets.md#awaited-towns).
-**Two cases are open:** the last row, and the small sample. [When a town stops being awaited](ending-a-towns-wait.md) has the fixes of the others.
+**Open** are the rows that say so, and the small sample. [When a town stops being awaited](ending-a-towns-wait.md) has the fixes of the others.
 
 | Case | It read | Cause | Test in `ShortTownsTest` |
 |---|---|---|---|
@@ -12,8 +12,12 @@
 | A train passes through a town that is awaited | `true` afterwards | It had its number for one epoch | `aTrainThatPassesThroughDoesNotEndTheWait` |
 | Twelve thin tiles lack 8%, in the square of a city | `true` | It is under the noise in each tile, and under 2% of the square | `norDoesACityHideTheThinTilesBesideIt` |
 | **Open:** under a long carry, a successor lacks 12% of a town whose phones report every four minutes | `true` for some minutes | They run out at 3% a minute, and the census falls by 2% of that. So the town lacks its 4% only as the last run out. | `norDoPhonesThatReportSeldomUnderALongCarry`, marked |
+| **Open:** all proxies restart, 13% of a town never return, and as many switch on in another | `true` | Under 15% passes for a move, so that a rush hour is not doubted. A surge that ends in a pause excuses as much; that was read, and not run. | `growthElsewhereHidesNotEvenAnEighthAfterLostTables`, marked |
+| **Open:** over half of a town switch off as its run closes or is killed | `false` until it has its number, or `source retire` | A run that leaves half a tile behind is never forgotten, since another town's feed is no successor | `norOneOfWhichMostDoAsItsRunCloses`, marked |
 
-With 7% in that row, they run out more slowly than in a night, and it stays `true`. `UnseenLossesTest` has those twin runs.
+Another model found the last two on real processes, after the fixes.
+
+With 7% under the long carry, they run out more slowly than in a night, and it stays `true`. `UnseenLossesTest` has those twin runs.
 
 ## A small sample
 

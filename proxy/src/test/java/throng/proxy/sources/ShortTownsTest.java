@@ -303,6 +303,38 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "cover-94: a town of which over half switch off in a deploy stays false",
+      withExceptions = AssertionError.class)
+  void norOneOfWhichMostDoAsItsRunCloses() {
+    startWithASmallEast(runOf("city"));
+    close(west);
+    east.phones -= east.phones * 6 / 10;
+    comeBack(runOf("city"), 0);
+    run(120_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).whole()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-94: after lost tables, growth elsewhere hides under 15% of a town",
+      withExceptions = AssertionError.class)
+  void growthElsewhereHidesNotEvenAnEighthAfterLostTables() {
+    start(null);
+    kill(west);
+    east.feed = null;
+    restart(3, false);
+    west.phones += east.phones / 7;
+    comeBack(runOf("west"), 12);
+    run(90_000);
+    unseen = epochsSinceFault();
+
+    assertNoShortCountIsComplete(east);
+  }
+
+  @Test
   void aTownIsNotTakenToEmptyByASecondFault() {
     startWithASmallEast(runOf("city"));
     kill(west);
