@@ -36,9 +36,6 @@ final class ShortTowns {
   /** However long a feed was away, a patch that lacks this share has been left behind. */
   private static final double DESERTED = 0.9;
 
-  /** One that is down to this share of the phones that it kept has emptied of the others too. */
-  private static final double EMPTIED = 0.25;
-
   /** A surge is known as one within about so long. */
   private static final double GAINS_MILLIS = 60_000;
 
@@ -51,7 +48,6 @@ final class ShortTowns {
   private final List<SourceJudge> sources;
   private final Map<String, SourceJudge> byName;
   private final @Nullable Census census;
-  private final Supplier<PatchSums> had;
   private final Supplier<PatchSums> marked;
   private Map<Key, ShortTown> towns = new LinkedHashMap<>();
 
@@ -84,10 +80,7 @@ final class ShortTowns {
     this.grounds = grounds;
     this.sources = sources;
     byName = Maps.uniqueIndex(sources, SourceJudge::name);
-    Census last = memory.census();
-    Census valid = last != null && last.isOf(patches.grid()) ? last : null;
-    census = valid;
-    had = Suppliers.memoize(() -> valid == null ? patches.empty() : valid.numbers(patches));
+    census = grounds.census;
     marked = Suppliers.memoize(() -> patches.sum(facts.counts().marked()));
     grounds.held().draw(grounds.present().those(grounds.held()::mayShow));
     memory.townsIn(facts).forEach(this::keep);
@@ -152,8 +145,8 @@ final class ShortTowns {
     if (census == null || facts.shed() || town.kept() <= (1 - DESERTED) * town.due()) {
       return false;
     }
-    double left = Math.max(had.get().of(patch), nowWith(patch, marked.get().of(patch)));
-    return left < EMPTIED * town.kept() && patches.beyondNoise(town.kept() - left, 1);
+    double left = Math.max(grounds.had().of(patch), nowWith(patch, marked.get().of(patch)));
+    return left < Departures.EMPTIED * town.kept() && patches.beyondNoise(town.kept() - left, 1);
   }
 
   private String fullestSource() {
@@ -187,7 +180,7 @@ final class ShortTowns {
 
   /** A patch that is not in the census may have had any number. */
   private double mostHad(PatchId patch) {
-    return had.get().has(patch) ? had.get().of(patch) : Double.MAX_VALUE;
+    return grounds.had().has(patch) ? grounds.had().of(patch) : Double.MAX_VALUE;
   }
 
   private void find(SourceJudge source, WriteOff writeOff) {
@@ -201,11 +194,11 @@ final class ShortTowns {
       allowed = MOST_MISSING + Fall.drift(facts.endMillis() - census.millis());
       alone = sources.stream().flatMap(each -> each.senders.stream()).noneMatch(SenderJudge::isOut);
       // Without the tables, only the total tells a few that are lacking from a few that have moved.
-      double inAll = had.get().of(Patches.WHOLE) - now(Patches.WHOLE);
+      double inAll = grounds.had().of(Patches.WHOLE) - now(Patches.WHOLE);
       dents = fewer(source);
       dents.forEach(
           (key, dent) ->
-              dents.put(key, dent > Fall.LARGE * had.get().of(key) ? dent : Math.min(dent, inAll)));
+              dents.put(key, dent > Fall.LARGE * grounds.had().of(key) ? dent : Math.min(dent, inAll)));
     } else {
       return;
     }
@@ -225,7 +218,8 @@ final class ShortTowns {
     for (PatchId patch : ground) {
       double dent = dents.of(patch);
       double due = now(patch) + dent;
-      boolean many = ofSource || dent > Fall.drift(EpochFacts.WATCH_MILLIS) * due;
+      double before = due + grounds.departures.of(patch);
+      boolean many = ofSource || dent > Fall.drift(EpochFacts.WATCH_MILLIS) * before;
       boolean lost =
           (writeOff.killed() && group != null && many)
               || (writeOff.replaced() && alone && isDeserted(patch, dent));
@@ -244,7 +238,7 @@ final class ShortTowns {
     PatchSums gains = gains();
     PatchSums placed = gains.ofChildren((key, phones) -> phones);
     PatchSums calm = patches.empty();
-    had.get()
+    grounds.had()
         .forEach(
             (key, phones) -> {
               double thin =
@@ -274,6 +268,9 @@ final class ShortTowns {
           .hold(Counted.ABSENT, ALL_SOURCES, sums)
           .shown()
           .forEach((key, missing) -> dents.put(key, dent(key, unshed(missing))));
+      dents
+          .at(PatchLevel.TILE, key -> dents.of(key) > 0 && grounds.departures.emptied(key, dents.of(key)))
+          .forEach(key -> dents.addUpwards(key, -dents.of(key)));
       return dents;
     }
     // The tables have only those that ran out in this epoch, which must be more than a night's.
@@ -301,7 +298,7 @@ final class ShortTowns {
   private PatchSums fewer(SourceJudge source) {
     Set<PatchId> area = source.area(patches);
     PatchSums dents = patches.empty();
-    had.get()
+    grounds.had()
         .forEach(
             (key, phones) -> {
               double dent = phones - now(key);
@@ -432,9 +429,9 @@ final class ShortTowns {
         .forEach((key, missing) -> raise(next, key, Math.min(mostHad(key), nowWith(key, missing))));
     if (anySender(SenderJudge::slowsCensus)) {
       double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));
-      had.get().forEach((key, phones) -> raise(next, key, kept * phones));
+      grounds.had().forEach((key, phones) -> raise(next, key, kept * phones));
     }
-    return Census.of(next, nextGains(next), patches, facts.endMillis());
+    return Census.of(next, nextGains(next), grounds.departures.next(next), patches, facts.endMillis());
   }
 
   /** They add up during a surge, and else fade. Another town's feed is no surge. */
@@ -445,7 +442,7 @@ final class ShortTowns {
       PatchSums last = gains();
       double left = surge ? 1 : StrictMath.exp(-facts.millisSince(facts.previous()) / GAINS_MILLIS);
       next.forEach(
-          (key, phones) -> gains.put(key, left * last.of(key) + phones - had.get().of(key)));
+          (key, phones) -> gains.put(key, left * last.of(key) + phones - grounds.had().of(key)));
     }
     return gains;
   }

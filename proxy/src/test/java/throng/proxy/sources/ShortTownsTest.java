@@ -280,6 +280,45 @@ class ShortTownsTest extends TwoTowns {
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
   }
 
+  /** The rest are gone before the run can be forgotten. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsAStationWhoseTrainLeavesAtOnce(boolean closes) {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.01), Long.MAX_VALUE));
+    west = town(Town.WEST, 26_000, runOf("city"));
+    east = town(10.15, 3000, west.feed);
+    settle();
+    stop(west, closes);
+    east.phones -= 240;
+    comeBack(runOf("city"), 0);
+    run(20_000);
+    east.phones = 0;
+    run(90_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void norAFairThatFillsSixTiles() {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.3, 45.01), Long.MAX_VALUE));
+    west = town(Town.WEST, 8000, runOf("city"));
+    List<Town> fair =
+        IntStream.range(0, 6).mapToObj(at -> town(10.1 + 0.022 * at, 1500, west.feed)).toList();
+    settle();
+    kill(west);
+    Feed next = runOf("city");
+    scenario.towns.forEach(each -> each.feed = next);
+    fair.forEach(each -> each.phones -= 300);
+    run(70_000);
+    assertThat(now(fair.get(0)).whole()).isFalse();
+    fair.forEach(each -> each.phones = 0);
+    run(70_000);
+    unseen = epochsSinceFault();
+
+    assertThat(fair).allMatch(each -> now(each).whole());
+  }
+
   /** They are 4% of the town, and under 1% of the feed. */
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
@@ -332,6 +371,21 @@ class ShortTownsTest extends TwoTowns {
     unseen = epochsSinceFault();
 
     assertNoShortCountIsComplete(east);
+  }
+
+  @Test
+  void aCrowdThatLeftEarlierHidesNoLossOfTheResidents() {
+    startWithASmallEast(runOf("city"));
+    Town crowd = town(Town.EAST + 1e-5, 3 * east.phones, east.feed);
+    run(40_000);
+    crowd.phones = 0;
+    run(70_000);
+    kill(west);
+    comeBack(runOf("city"), 100);
+    run(120_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).said().isIncomplete()).isTrue();
   }
 
   @Test
