@@ -41,6 +41,7 @@ These were reasoned, not built.
 - I took the stadium for a bug of the towns alone. With 70 of 2,600 phones, it was the *sender* that was never forgotten, even one that had closed: as the crowd left, the few missing became most of the tile.
 - I first compared a tile's share with that one sender's. When two runs of one town stopped in turn, the first then seemed to lack only a town, and was forgotten too soon: `RandomLivesTest`'s life 41.
 - I judged a town's size when its run was forgotten, a minute after it stopped. Another model emptied a station within that minute on real processes, and it stayed `false`.
+- I took all of a square's thin gains off each of its tiles, so a slow surge still hid a whole town. Each now bears its share.
 - I first meant to write such a sender's phones off at once, and keep it too. But when they return an hour later, every town that has shrunk meanwhile would stay `false`.
 
 ## Cost

@@ -230,23 +230,20 @@ final class ShortTowns {
     }
   }
 
-  /**
-   * Each patch's number less its gains, and less all that were too thin to place within its
-   * parents.
-   */
+  /** Each patch's number less its gains, and its share of those that were too thin to place. */
   private PatchSums beforeSurge() {
     PatchSums gains = gains();
     PatchSums placed = gains.ofChildren((key, phones) -> phones);
+    PatchSums old = patches.empty();
     PatchSums calm = patches.empty();
-    grounds.had()
+    grounds
+        .had()
         .forEach(
             (key, phones) -> {
-              double thin =
-                  key.andAbove()
-                      .skip(1)
-                      .mapToDouble(each -> Math.max(0, gains.of(each) - placed.of(each)))
-                      .sum();
-              calm.put(key, phones - gains.of(key) - thin);
+              double share = old.has(key.parent()) ? old.of(key.parent()) : 1;
+              double thin = Math.max(0, gains.of(key) - placed.of(key));
+              calm.put(key, share * (phones - gains.of(key)));
+              old.put(key, share * Math.max(0, 1 - thin / Math.max(1, phones - placed.of(key))));
             });
     return calm;
   }

@@ -197,8 +197,9 @@ class ShortTownsTest extends TwoTowns {
   }
 
   /** No tile gains enough in an epoch to show. */
-  @Test
-  void aSlowAndThinSurgeThatEndsInAPauseIsNotAwaited() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowAndThinSurgeThatEndsInAPauseExcusesOnlyItself(boolean lacksATown) {
     use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.3, 45.01), Long.MAX_VALUE));
     Feed member = memberOf(FeedSource.named("city"), "log", 1);
     IntStream.range(0, 12).forEach(at -> east = town(10.01 + 0.022 * at, 400, member));
@@ -211,10 +212,12 @@ class ShortTownsTest extends TwoTowns {
     scenario.towns.forEach(each -> each.phones = 400);
     run(20_000);
     scenario.towns.forEach(each -> each.feed = member);
+    Town town = scenario.towns.get(6);
+    town.dropped = lacksATown ? town.phones : 0;
     run(80_000);
     unseen = epochsSinceFault();
 
-    assertThat(scenario.everywhere(newest()).said()).isEqualTo(Coverage.COMPLETE);
+    assertThat(scenario.everywhere(newest()).said()).isEqualTo(lacksATown ? Coverage.FALLEN : Coverage.COMPLETE);
   }
 
   /** Each lacks too few to show, and together they lack under 2% of their square. */
