@@ -33,7 +33,8 @@ public record Census(
   /** Likewise, of those that have gained or lost. */
   private static final int MOST_CHANGES = 1 << 14;
 
-  static Census of(PatchSums phones, PatchSums gains, PatchSums departures, Patches patches, long millis) {
+  static Census of(
+      PatchSums phones, PatchSums gains, PatchSums departures, Patches patches, long millis) {
     double floor = patches.noise().floor();
     return new Census(
         name(patches.grid()),

@@ -142,7 +142,10 @@ final class Grounds {
               int tile = key.id();
               double gone = lost.in(tile) + stale.in(tile) / 10.0;
               double others = facts.present().in(tile) - silent.in(tile);
-              return new Left(shown.of(key), gone / Math.max(1, gone + others), departures.emptied(key, shown.of(key)));
+              return new Left(
+                  shown.of(key),
+                  gone / Math.max(1, gone + others),
+                  departures.emptied(key, shown.of(key)));
             })
         .toList();
   }

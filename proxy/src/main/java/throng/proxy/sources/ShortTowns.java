@@ -198,7 +198,8 @@ final class ShortTowns {
       dents = fewer(source);
       dents.forEach(
           (key, dent) ->
-              dents.put(key, dent > Fall.LARGE * grounds.had().of(key) ? dent : Math.min(dent, inAll)));
+              dents.put(
+                  key, dent > Fall.LARGE * grounds.had().of(key) ? dent : Math.min(dent, inAll)));
     } else {
       return;
     }
@@ -266,7 +267,9 @@ final class ShortTowns {
           .shown()
           .forEach((key, missing) -> dents.put(key, dent(key, unshed(missing))));
       dents
-          .at(PatchLevel.TILE, key -> dents.of(key) > 0 && grounds.departures.emptied(key, dents.of(key)))
+          .at(
+              PatchLevel.TILE,
+              key -> dents.of(key) > 0 && grounds.departures.emptied(key, dents.of(key)))
           .forEach(key -> dents.addUpwards(key, -dents.of(key)));
       return dents;
     }
@@ -295,7 +298,8 @@ final class ShortTowns {
   private PatchSums fewer(SourceJudge source) {
     Set<PatchId> area = source.area(patches);
     PatchSums dents = patches.empty();
-    grounds.had()
+    grounds
+        .had()
         .forEach(
             (key, phones) -> {
               double dent = phones - now(key);
@@ -428,7 +432,8 @@ final class ShortTowns {
       double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));
       grounds.had().forEach((key, phones) -> raise(next, key, kept * phones));
     }
-    return Census.of(next, nextGains(next), grounds.departures.next(next), patches, facts.endMillis());
+    return Census.of(
+        next, nextGains(next), grounds.departures.next(next), patches, facts.endMillis());
   }
 
   /** They add up during a surge, and else fade. Another town's feed is no surge. */

@@ -71,7 +71,8 @@ final class Succession {
     ofATown =
         blind || open == null || longCarry
             ? 0
-            : grounds.leftWhereEmptied(name) + (emptied ? 0 : grounds.leftInATown(name, 2 * evenly));
+            : grounds.leftWhereEmptied(name)
+                + (emptied ? 0 : grounds.leftInATown(name, 2 * evenly));
     handover = open == null ? null : judged(open, ofATile);
   }
 

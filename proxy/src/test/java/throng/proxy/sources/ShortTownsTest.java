@@ -217,7 +217,8 @@ class ShortTownsTest extends TwoTowns {
     run(80_000);
     unseen = epochsSinceFault();
 
-    assertThat(scenario.everywhere(newest()).said()).isEqualTo(lacksATown ? Coverage.FALLEN : Coverage.COMPLETE);
+    assertThat(scenario.everywhere(newest()).said())
+        .isEqualTo(lacksATown ? Coverage.FALLEN : Coverage.COMPLETE);
   }
 
   /** Each lacks too few to show, and together they lack under 2% of their square. */
