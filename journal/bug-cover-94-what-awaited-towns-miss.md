@@ -14,8 +14,14 @@
 | **Open:** under a long carry, a successor lacks 12% of a town whose phones report every four minutes | `true` for some minutes | They run out at 3% a minute, and the census falls by 2% of that. So the town lacks its 4% only as the last run out. | `norDoPhonesThatReportSeldomUnderALongCarry`, marked |
 | **Open:** all proxies restart, 13% of a town never return, and as many switch on in another | `true` | Under 15% passes for a move, so that a rush hour is not doubted. A surge that ends in a pause excuses as much; that was read, and not run. | `growthElsewhereHidesNotEvenAnEighthAfterLostTables`, marked |
 | **Open:** over half of a town switch off as its run closes or is killed | `false` until it has its number, or `source retire` | A run that leaves half a tile behind is never forgotten, since another town's feed is no successor | `norOneOfWhichMostDoAsItsRunCloses`, marked |
+| **Open:** 8% of a station switch off as its run closes or is killed, and the rest leave within 30 s | Likewise, where 0.6.0 should read `true`, as it did for the stadium | That half is judged a minute later, of the phones that the tile has then | `norIsAStationWhoseTrainLeavesAtOnce`, marked |
+| **Open:** a fifth of a fair of six tiles switch off in a kill, and it then empties | Likewise | Only four tiles count as one town, so the run is kept | `norAFairThatFillsSixTiles`, marked |
+| **Open:** a slow surge in a town's square ends in a pause, and the town never returns | `true` | Gains that are too thin to place are all taken off each tile | `norDoesItHideATown`, marked |
 
-Another model found the last two on real processes, after the fixes.
+Another model found the last five after the fixes: the surge by reading, and the others on real processes.
+
+Two commits tried to fix the last three, and were taken back at once. "Let a town go that empties before its run is forgotten" notes each tile's departures in the census. Its own tests still read `false`, which was not traced.
+"Share a thin surge out among its tiles" showed the town, but made the healthy surge `null`.
 
 With 7% under the long carry, they run out more slowly than in a night, and it stays `true`. `UnseenLossesTest` has those twin runs.
 

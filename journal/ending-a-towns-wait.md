@@ -17,7 +17,6 @@ A town remembers how many phones it *kept*, beside the number that it is due.
 | A kill makes a town `false` only if it lacks over a tenth, or its source's towns lack over 1% of the source. Less is such a doubt, of at most five minutes. | The stadium and the airport |
 | A town is let go once three quarters of those that it kept have left, with their senders vouching. One that kept under a tenth is not. | Larger shares of a crowd that goes home |
 | Under a short carry, a replaced sender is not kept for what up to four tiles lack, if that is twice its own share and under half of each. Those are awaited as towns. | The same, where it is over 2% of the feed |
-| The census notes the phones that leave a tile while a stopped sender has some there. If those are three quarters of the rest, and more than it lacks, it has emptied already. | A station whose train leaves before the run is forgotten, and a venue of many tiles |
 | A town that has its number is remembered for five minutes, as a doubt | The train |
 | After lost tables, a town that has lost over 15% is doubted whatever the total does | Growth elsewhere |
 | The census notes what each patch gains while a source has a surge. Once that has gone, a patch is held to its number from before, less 15%. | The surge that excused every town |
@@ -40,8 +39,6 @@ These were reasoned, not built.
 
 - I took the stadium for a bug of the towns alone. With 70 of 2,600 phones, it was the *sender* that was never forgotten, even one that had closed: as the crowd left, the few missing became most of the tile.
 - I first compared a tile's share with that one sender's. When two runs of one town stopped in turn, the first then seemed to lack only a town, and was forgotten too soon: `RandomLivesTest`'s life 41.
-- I judged a town's size when its run was forgotten, a minute after it stopped. Another model emptied a station within that minute on real processes, and it stayed `false`.
-- I took all of a square's thin gains off each of its tiles, so a slow surge still hid a whole town. Each now bears its share.
 - I first meant to write such a sender's phones off at once, and keep it too. But when they return an hour later, every town that has shrunk meanwhile would stay `false`.
 
 ## Cost
@@ -50,7 +47,7 @@ These were reasoned, not built.
 - A town that really lacks phones reads `true` once it has emptied, and a train turns its `false` into a doubt that ends.
 - A crowd that moves while all proxies restart leaves its town `null` for a minute for each 2%.
 - If over half a town, or over 2% of a feed evenly, switches off in a kill, that is still `false` until the number is back or the source is retired.
-- The census lists at most 16,384 gains of each level and as many departures, and none while nothing changes.
+- The census lists at most 16,384 gains of each level, and none while nothing grows.
 
 ## Measured
 

@@ -19,29 +19,25 @@ import throng.proxy.sources.Patches.PatchLevel;
  *     one's id, which mostly takes a byte in the ledger, and then its phones.
  * @param gains likewise, those of its phones that a patch has gained in the last minute or so, or
  *     in a surge that goes on
- * @param departures likewise, some tiles' {@link Departures}
  */
 public record Census(
     long grid,
     long millis,
     List<ImmutableIntArray> levels,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ImmutableIntArray> gains,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ImmutableIntArray> departures) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ImmutableIntArray> gains) {
   /** Of a level; about a megabyte. The emptiest are left to the patches that hold them. */
   static final int MOST_PATCHES = 1 << 18;
 
-  /** Likewise, of those that have gained or lost. */
-  private static final int MOST_CHANGES = 1 << 14;
+  /** Likewise, of those that have gained. */
+  private static final int MOST_GAINS = 1 << 14;
 
-  static Census of(
-      PatchSums phones, PatchSums gains, PatchSums departures, Patches patches, long millis) {
+  static Census of(PatchSums phones, PatchSums gains, Patches patches, long millis) {
     double floor = patches.noise().floor();
     return new Census(
         name(patches.grid()),
         millis,
         pack(phones, floor, MOST_PATCHES),
-        pack(gains, floor / 2, MOST_CHANGES),
-        pack(departures, 1, MOST_CHANGES));
+        pack(gains, floor / 2, MOST_GAINS));
   }
 
   private static List<ImmutableIntArray> pack(PatchSums phones, double least, int most) {
@@ -79,11 +75,6 @@ public record Census(
   /** Likewise. */
   PatchSums gained(Patches patches) {
     return unpack(gains, patches);
-  }
-
-  /** Likewise. */
-  PatchSums departed(Patches patches) {
-    return unpack(departures, patches);
   }
 
   @SuppressWarnings("EnumOrdinal") // The levels are fixed.

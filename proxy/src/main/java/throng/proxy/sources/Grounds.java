@@ -2,7 +2,6 @@ package throng.proxy.sources;
 
 import static throng.model.Completeness.MOST_MISSING;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,9 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -29,12 +26,6 @@ final class Grounds {
   final EpochFacts facts;
   final Patches patches;
 
-  /** The last one, unless it is of another grid. */
-  final @Nullable Census census;
-
-  final Departures departures;
-
-  private final Supplier<PatchSums> had;
   private final Map<Integer, Ground> byGroup;
   private final Map<String, Integer> indexes = new HashMap<>();
   private final PatchSums present;
@@ -43,7 +34,7 @@ final class Grounds {
   private final Map<String, List<Left>> left = new HashMap<>();
 
   /** The phones that replaced senders have left behind in a tile, and their share of its own. */
-  private record Left(double phones, double share, boolean emptied) {}
+  private record Left(double phones, double share) {}
 
   /** Takes the memory that the scan's terms were made from. */
   Grounds(SourceMemory memory, EpochFacts facts, Patches patches) {
@@ -54,11 +45,6 @@ final class Grounds {
     present = patches.sum(facts.present());
     held = patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, present);
     burst = findBurst();
-    Census last = memory.census();
-    Census valid = last != null && last.isOf(patches.grid()) ? last : null;
-    census = valid;
-    had = Suppliers.memoize(() -> valid == null ? patches.empty() : valid.numbers(patches));
-    departures = new Departures(this, valid);
   }
 
   /** Of the source that is so far down the memory's list. */
@@ -82,11 +68,6 @@ final class Grounds {
     return held;
   }
 
-  /** The numbers of the {@link #census}. */
-  PatchSums had() {
-    return had.get();
-  }
-
   /** Whether many of some tile's phones ran out in this epoch. */
   boolean burst() {
     return burst;
@@ -107,16 +88,7 @@ final class Grounds {
         .sum();
   }
 
-  /** How many they have left in tiles that have since emptied, and so count for neither. */
-  double leftWhereEmptied(String source) {
-    return allLeft(source).filter(Left::emptied).mapToDouble(Left::phones).sum();
-  }
-
   private Stream<Left> left(String source) {
-    return allLeft(source).filter(each -> !each.emptied);
-  }
-
-  private Stream<Left> allLeft(String source) {
     return left.computeIfAbsent(source, this::findLeft).stream();
   }
 
@@ -142,15 +114,12 @@ final class Grounds {
               int tile = key.id();
               double gone = lost.in(tile) + stale.in(tile) / 10.0;
               double others = facts.present().in(tile) - silent.in(tile);
-              return new Left(
-                  shown.of(key),
-                  gone / Math.max(1, gone + others),
-                  departures.emptied(key, shown.of(key)));
+              return new Left(shown.of(key), gone / Math.max(1, gone + others));
             })
         .toList();
   }
 
-  TileCounts sum(Function<Ground, TileCounts> part, Group... groups) {
+  private TileCounts sum(Function<Ground, TileCounts> part, Group... groups) {
     return TileCounts.sum(
         indexes.keySet().stream()
             .flatMap(source -> Arrays.stream(groups).map(group -> part.apply(of(source, group))))

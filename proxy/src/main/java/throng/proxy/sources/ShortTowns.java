@@ -36,6 +36,9 @@ final class ShortTowns {
   /** However long a feed was away, a patch that lacks this share has been left behind. */
   private static final double DESERTED = 0.9;
 
+  /** One that is down to this share of the phones that it kept has emptied of the others too. */
+  private static final double EMPTIED = 0.25;
+
   /** A surge is known as one within about so long. */
   private static final double GAINS_MILLIS = 60_000;
 
@@ -48,6 +51,7 @@ final class ShortTowns {
   private final List<SourceJudge> sources;
   private final Map<String, SourceJudge> byName;
   private final @Nullable Census census;
+  private final Supplier<PatchSums> had;
   private final Supplier<PatchSums> marked;
   private Map<Key, ShortTown> towns = new LinkedHashMap<>();
 
@@ -80,7 +84,10 @@ final class ShortTowns {
     this.grounds = grounds;
     this.sources = sources;
     byName = Maps.uniqueIndex(sources, SourceJudge::name);
-    census = grounds.census;
+    Census last = memory.census();
+    Census valid = last != null && last.isOf(patches.grid()) ? last : null;
+    census = valid;
+    had = Suppliers.memoize(() -> valid == null ? patches.empty() : valid.numbers(patches));
     marked = Suppliers.memoize(() -> patches.sum(facts.counts().marked()));
     grounds.held().draw(grounds.present().those(grounds.held()::mayShow));
     memory.townsIn(facts).forEach(this::keep);
@@ -145,8 +152,8 @@ final class ShortTowns {
     if (census == null || facts.shed() || town.kept() <= (1 - DESERTED) * town.due()) {
       return false;
     }
-    double left = Math.max(grounds.had().of(patch), nowWith(patch, marked.get().of(patch)));
-    return left < Departures.EMPTIED * town.kept() && patches.beyondNoise(town.kept() - left, 1);
+    double left = Math.max(had.get().of(patch), nowWith(patch, marked.get().of(patch)));
+    return left < EMPTIED * town.kept() && patches.beyondNoise(town.kept() - left, 1);
   }
 
   private String fullestSource() {
@@ -180,7 +187,7 @@ final class ShortTowns {
 
   /** A patch that is not in the census may have had any number. */
   private double mostHad(PatchId patch) {
-    return grounds.had().has(patch) ? grounds.had().of(patch) : Double.MAX_VALUE;
+    return had.get().has(patch) ? had.get().of(patch) : Double.MAX_VALUE;
   }
 
   private void find(SourceJudge source, WriteOff writeOff) {
@@ -194,12 +201,11 @@ final class ShortTowns {
       allowed = MOST_MISSING + Fall.drift(facts.endMillis() - census.millis());
       alone = sources.stream().flatMap(each -> each.senders.stream()).noneMatch(SenderJudge::isOut);
       // Without the tables, only the total tells a few that are lacking from a few that have moved.
-      double inAll = grounds.had().of(Patches.WHOLE) - now(Patches.WHOLE);
+      double inAll = had.get().of(Patches.WHOLE) - now(Patches.WHOLE);
       dents = fewer(source);
       dents.forEach(
           (key, dent) ->
-              dents.put(
-                  key, dent > Fall.LARGE * grounds.had().of(key) ? dent : Math.min(dent, inAll)));
+              dents.put(key, dent > Fall.LARGE * had.get().of(key) ? dent : Math.min(dent, inAll)));
     } else {
       return;
     }
@@ -219,8 +225,7 @@ final class ShortTowns {
     for (PatchId patch : ground) {
       double dent = dents.of(patch);
       double due = now(patch) + dent;
-      double before = due + grounds.departures.of(patch);
-      boolean many = ofSource || dent > Fall.drift(EpochFacts.WATCH_MILLIS) * before;
+      boolean many = ofSource || dent > Fall.drift(EpochFacts.WATCH_MILLIS) * due;
       boolean lost =
           (writeOff.killed() && group != null && many)
               || (writeOff.replaced() && alone && isDeserted(patch, dent));
@@ -231,20 +236,23 @@ final class ShortTowns {
     }
   }
 
-  /** Each patch's number less its gains, and its share of those that were too thin to place. */
+  /**
+   * Each patch's number less its gains, and less all that were too thin to place within its
+   * parents.
+   */
   private PatchSums beforeSurge() {
     PatchSums gains = gains();
     PatchSums placed = gains.ofChildren((key, phones) -> phones);
-    PatchSums old = patches.empty();
     PatchSums calm = patches.empty();
-    grounds
-        .had()
+    had.get()
         .forEach(
             (key, phones) -> {
-              double share = old.has(key.parent()) ? old.of(key.parent()) : 1;
-              double thin = Math.max(0, gains.of(key) - placed.of(key));
-              calm.put(key, share * (phones - gains.of(key)));
-              old.put(key, share * Math.max(0, 1 - thin / Math.max(1, phones - placed.of(key))));
+              double thin =
+                  key.andAbove()
+                      .skip(1)
+                      .mapToDouble(each -> Math.max(0, gains.of(each) - placed.of(each)))
+                      .sum();
+              calm.put(key, phones - gains.of(key) - thin);
             });
     return calm;
   }
@@ -266,11 +274,6 @@ final class ShortTowns {
           .hold(Counted.ABSENT, ALL_SOURCES, sums)
           .shown()
           .forEach((key, missing) -> dents.put(key, dent(key, unshed(missing))));
-      dents
-          .at(
-              PatchLevel.TILE,
-              key -> dents.of(key) > 0 && grounds.departures.emptied(key, dents.of(key)))
-          .forEach(key -> dents.addUpwards(key, -dents.of(key)));
       return dents;
     }
     // The tables have only those that ran out in this epoch, which must be more than a night's.
@@ -298,8 +301,7 @@ final class ShortTowns {
   private PatchSums fewer(SourceJudge source) {
     Set<PatchId> area = source.area(patches);
     PatchSums dents = patches.empty();
-    grounds
-        .had()
+    had.get()
         .forEach(
             (key, phones) -> {
               double dent = phones - now(key);
@@ -430,10 +432,9 @@ final class ShortTowns {
         .forEach((key, missing) -> raise(next, key, Math.min(mostHad(key), nowWith(key, missing))));
     if (anySender(SenderJudge::slowsCensus)) {
       double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));
-      grounds.had().forEach((key, phones) -> raise(next, key, kept * phones));
+      had.get().forEach((key, phones) -> raise(next, key, kept * phones));
     }
-    return Census.of(
-        next, nextGains(next), grounds.departures.next(next), patches, facts.endMillis());
+    return Census.of(next, nextGains(next), patches, facts.endMillis());
   }
 
   /** They add up during a surge, and else fade. Another town's feed is no surge. */
@@ -444,7 +445,7 @@ final class ShortTowns {
       PatchSums last = gains();
       double left = surge ? 1 : StrictMath.exp(-facts.millisSince(facts.previous()) / GAINS_MILLIS);
       next.forEach(
-          (key, phones) -> gains.put(key, left * last.of(key) + phones - grounds.had().of(key)));
+          (key, phones) -> gains.put(key, left * last.of(key) + phones - had.get().of(key)));
     }
     return gains;
   }

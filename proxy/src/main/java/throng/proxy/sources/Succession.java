@@ -67,12 +67,10 @@ final class Succession {
     emptied = ofATile > EMPTIED;
     double out = Math.max(left, (double) source.count().missing());
     double evenly = out / Math.max(1, out + (double) SourceJudge.sum(others, SenderCount::phones));
-    String name = source.before().name();
     ofATown =
-        blind || open == null || longCarry
+        ofATile == 0 || emptied || longCarry
             ? 0
-            : grounds.leftWhereEmptied(name)
-                + (emptied ? 0 : grounds.leftInATown(name, 2 * evenly));
+            : grounds.leftInATown(source.before().name(), 2 * evenly);
     handover = open == null ? null : judged(open, ofATile);
   }
 
