@@ -57,5 +57,6 @@ The first fact alone passes every case but `andOneThatOutlastsItsQueue`. No stal
 - **A leap on such thin links is late in both builds.** Its first epoch took 13 to 31 s with twelve feeds.
 - **With four feeds, neither build shed at all.** Both were 51 s behind after two minutes, and lost reports; the run was ended there. We infer that four feeds can't keep a queue standing behind a window of 16 MB, since each has only a million rows without a receipt.
   A window and a queue that go by time, and not by bytes, are the thing to try. Until then, such links need `maxReports`.
+- With `-Dseeds=40`, `RandomLeapsTest` fails seeds 29 and 36, with tallies of 4.2 and 3.2 s where it allows 3.5 and 3. The build before gives the same times, so they are core-16's leaps, and not this rule's.
 
 **The cost.** A proxy keeps the last second's counts of rows, and logs a line for each shed epoch.
