@@ -58,18 +58,18 @@ The derived interval includes lost reports and poor fixes, which are one in seve
 
 Each column is one run of `./study FlowStudy`, with the usual holdback, a seed that no fit used, and one report a minute. Errors are a median and a 90th percentile.
 
-| At 17:00, by group | To reach | Port Ansel, 4 million, uncorrected | Corrected | Halvern, 1 million, 10 s epochs |
-|---|---|---|---|---|
-| Argument | | `port-ansel/4000000/9102/gps/60/17/1` | The same rows | `halvern/1000000/9103/gps-60/10/17/1` |
-| Ranges hold: to places; between; visits | 90% | 19; 1; 11% | 97; 96; 100% | 98; 96; 100% |
-| Estimates over truth, likewise | | 87; 78; 90% | 102; 108; 103% | 108; 116; 109% |
-| To places, 1,000+ | 3/5% | 19/27% | **3.4/7.9%** | **4.2/8.2%** |
-| Between places, 1,000+ | 3/5% | 23/28% | **9.0/15.1%** | None |
-| Visits, 1,000+ | 3/5% | 18/24% | **3.7/9.0%** | **8.9/13.7%** |
-| Median dwell, 300+; 1,000+ | 8/50%; 7/11% | | None; 5.4/**11.3%** | **9.7**/17.1%; 5.2/**11.2%** |
-| Median travel time, 300+ | 5/12% | | **5.5/14.3%** | **5.4/15.6%** |
+| At 17:00, by group | To reach | Port Ansel, 4 million, uncorrected | Corrected | Halvern, 1 million, 10 s epochs | Halvern, 3 million |
+|---|---|---|---|---|---|
+| Argument | | `port-ansel/4000000/9102/gps/60/17/1` | The same rows | `halvern/1000000/9103/gps-60/10/17/1` | `halvern/3000000/9104/gps/60/17/1` |
+| Ranges hold: to places; between; visits | 90% | 19; 1; 11% | 97; 96; 100% | 98; 96; 100% | 98; 99; 100% |
+| Estimates over truth, likewise | | 87; 78; 90% | 102; 108; 103% | 108; 116; 109% | 103; 112; 105% |
+| To places, 1,000+ | 3/5% | 19/27% | **3.4/7.9%** | **4.2/8.2%** | **3.7/8.0%** |
+| Between places, 1,000+ | 3/5% | 23/28% | **9.0/15.1%** | None | **10.5/15.5%** |
+| Visits, 1,000+ | 3/5% | 18/24% | **3.7/9.0%** | **8.9/13.7%** | **5.7/20.5%** |
+| Median dwell, 300+; 1,000+ | 8/50%; 7/11% | | None; 5.4/**11.3%** | **9.7**/17.1%; 5.2/**11.2%** | None; 4.7/**12.6%** |
+| Median travel time, 300+ | 5/12% | | **5.5/14.3%** | **5.4/15.6%** | 4.4/12.0% |
 
-Both ran before the third cause was fixed, which changes nothing at 10 s epochs.
+Only the last ran after the third cause was fixed, which changes nothing at 10 s epochs. **The ranges meet their target, and the errors at places still miss theirs.**
 
 ## What is left
 
