@@ -95,7 +95,11 @@ class Epoch:
     def check_crowds_verdicts(self):
         verdicts, start = self.crowd_verdicts, self.number * 10
         lost = sum(verdicts.values()) - verdicts["counted"] - verdicts["duplicate"]
+        killed = any("stop:crowd" in fault["spec"] for fault in self.history.faults)
+        if verdicts["none"] and not killed:
+            self.report("F1", f"{verdicts['none']} of the crowd's reports got no verdict")
         if verdicts.keys() - {
+            "none",
             "counted",
             "duplicate",
             "unknown",

@@ -4,6 +4,7 @@ Its record is too large for a row a report. It has tables instead, by cycle and 
 the epoch that holds a report's time.
 """
 
+import contextlib
 import subprocess
 import time
 
@@ -19,6 +20,7 @@ SLICES = 50  # of a cycle
 
 # Its tiles. Hoppers all move on in each cycle, so a stale report is in the wrong tile.
 HOME, TERMINUS, WORK, *HOPS, ARENA = range(CROWD_TILES)
+WEST, SOUTH = np.array([crowd_tile(tile)[:2] for tile in range(CROWD_TILES)]).T
 STAY_SECONDS, VISIT_SECONDS = 17 * 60, 180
 PULSE = 16  # cycles: one phone in a hundred is in the arena for half of them
 
@@ -40,7 +42,7 @@ class CrowdFeed:
         self.size, self.random = options.crowd + options.leap, np.random.default_rng(options.seed)
         self.offsets = offsets_of(options.seed, self.size)
         self.tiles, self.verdicts, self.delays, self.on = [], [], [], True
-        self.twice = 0
+        self.twice, self.lacks, self.gone = 0, 0, 0  # the last two are percentages
 
     def start(self):
         java, classpath = self.cluster.java_and_classpath()
@@ -53,7 +55,11 @@ class CrowdFeed:
                 stderr=log,
             )
         assert self.process.stdout.read(1) == b"\0", "the crowd's feed did not start"
-        self.reader = in_background(self.read)
+        self.reader, self.on = in_background(self.read, self.process), True
+
+    def halt(self):
+        self.on = False
+        self.process.kill()
 
     def next_tiles(self):
         """Where each phone reports from, or -1. Those that skip a cycle must be carried."""
@@ -66,11 +72,11 @@ class CrowdFeed:
         if cycle:
             odds = np.where(phone % 10 == 9, 0.4, 0.05)
             tiles[(self.random.random(self.size) < odds) & (self.tiles[-1] >= 0)] = -1
+        tiles[(phone % 100 == 8) & (phone // 100 % 100 < self.gone)] = -1
         return tiles
 
     def load(self):
         self.first = int(self.run.began) // 10 + 1
-        west, south = np.array([crowd_tile(tile)[:2] for tile in range(CROWD_TILES)]).T
         while self.run.loading:
             cycle, tiles = len(self.tiles), self.next_tiles()
             verdicts = np.full(self.size, UNSENT, np.int8)
@@ -83,22 +89,27 @@ class CrowdFeed:
                 if not self.run.surge:
                     tiles[np.arange(part, self.size, SLICES)[self.regulars // SLICES :]] = -1
                 phones = np.nonzero(tiles[part::SLICES] >= 0)[0] * SLICES + part
-                if self.on and self.run.loading:
-                    rows = np.zeros(len(phones), ROW)
-                    rows["tag"], rows["time"] = cycle * self.size + phones, round(due * 1000)
-                    # Each surge has new phones. Those that came back would rightly be `lapsed`.
-                    rows["salt"] = (phones >= self.regulars) * self.run.surges
-                    rows["lon"] = west[tiles[phones]] + self.offsets[0, phones] * TILE_WIDTH
-                    rows["lat"] = south[tiles[phones]] + self.offsets[1, phones] * TILE_HEIGHT
-                    verdicts[phones] = NONE
-                    self.process.stdin.write(rows.tobytes())
-                    self.process.stdin.flush()
-                elif not self.run.loading:
+                if not self.run.loading:
                     tiles[phones] = -1
+                elif self.on:
+                    lacking = (tiles[phones] == WORK) & (phones // 100 % 100 < self.lacks)
+                    self.send(cycle, phones[~lacking], due)
 
-    def read(self):
+    def send(self, cycle, phones, due):
+        rows, tiles = np.zeros(len(phones), ROW), self.tiles[cycle][phones]
+        rows["tag"], rows["time"] = cycle * self.size + phones, round(due * 1000)
+        # Each surge has new phones. Those that came back would rightly be `lapsed`.
+        rows["salt"] = (phones >= self.regulars) * self.run.surges
+        rows["lon"] = WEST[tiles] + self.offsets[0, phones] * TILE_WIDTH
+        rows["lat"] = SOUTH[tiles] + self.offsets[1, phones] * TILE_HEIGHT
+        self.verdicts[cycle][phones] = NONE
+        with contextlib.suppress(BrokenPipeError):  # it was killed, so they get no verdict
+            self.process.stdin.write(rows.tobytes())
+            self.process.stdin.flush()
+
+    def read(self, process):
         rest = b""
-        while more := self.process.stdout.read1(1 << 20):
+        while more := process.stdout.read1(1 << 20):
             rest += more
             whole = len(rest) - len(rest) % VERDICT.itemsize
             heard, rest = np.frombuffer(rest[:whole], VERDICT), rest[whole:]

@@ -206,7 +206,7 @@ class Fault:
             self.on_healing(in_background(self.flap, names).join)
         elif re.fullmatch("isolate|mute|deafen|rate|(cut|slow).*", kind):
             self.spoil_links(kind, names, arg)
-        elif kind in ("stop", "die", "drop", "lag", "deploy"):
+        elif kind in ("stop", "die", "drop", "lag", "deploy", "lack", "vanish"):
             others = {"crowd": self.run.crowd, "watch": self.run.alerts}
             for name in names:
                 self.spoil_feed(kind, (self.run.feeds | others)[name], arg)
@@ -236,6 +236,8 @@ class Fault:
             self.set_until_healed(feed, "on", False, usual=True)
         elif kind == "lag":
             self.set_until_healed(feed, "lag", float(arg), usual=0)
+        elif kind in ("lack", "vanish"):
+            setattr(feed, "lacks" if kind == "lack" else "gone", int(arg))
         elif kind == "deploy":
             feed.deploy(int(arg or 0))
             self.on_healing(feed.end_old_run)

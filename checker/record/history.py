@@ -14,6 +14,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from check_crowd import NO_CROWD, CrowdTables
+from crowd import WORK
 from ids import is_of_another_kind
 from world import ACCURACY, AREAS, DUE, FEED, FEEDS, HEADING, LAT, LON, PHONE, SPEED, TIME
 from world import COUNTED, DUPLICATE, INACCURATE, NONE, OUTSIDE, SPARSE, UNKNOWN, UNSENT
@@ -23,7 +24,12 @@ from world import TILE_HEIGHT, TILE_WIDTH, K, epoch_of, start_of
 CARRY_MS = 25000  # before an epoch's start: 30 s from its middle
 SPREAD = 5 * COARSE_METRES / 1.51 / 78000  # degrees: five deviations of a coarse fix's offset
 
-CROWD_AREAS = {"all": slice(None), "crowd": slice(None), "arena": [-1]}  # their tiles
+CROWD_AREAS = {
+    "all": slice(None),
+    "crowd": slice(None),
+    "work": [WORK],
+    "arena": [-1],
+}  # their tiles
 
 Answer = collections.namedtuple(
     "Answer", "asked answered gateway why what start end more status body"
@@ -88,7 +94,7 @@ class History:
         """A deploy that lacks under 40% puts its feed's areas in doubt, until another fault."""
         begun = [fault for fault in self.faults if fault["start"] < time]
         return area in ("all", "east", "corner", "village") and any(
-            re.match(r"deploy:csv:([1-9]|[1-3]\d)(?!\d)[^&]*$", fault["spec"])
+            re.match(r"deploy:csv:([1-9]|[1-3]\d)(?!\d)(?!.*stop:)", fault["spec"])
             and 0 < time - fault["healed"] < 360
             for fault in begun[-1:]
             if not any("die:" in each["spec"] for each in begun)
@@ -188,7 +194,7 @@ class History:
 
     def faults_between(self, start, end):
         def felt_until(fault):
-            if re.search("die:|deploy:csv:", fault["spec"]):
+            if re.search("die:|lack:|deploy:csv:", fault["spec"]):
                 return np.inf
             return fault["well"] + (1 if fault["budget"] else 45)
 

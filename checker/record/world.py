@@ -42,6 +42,7 @@ def crowd_tile(tile):
 
 
 AREAS["crowd"] = (9.66, 44.75, 9.88, 44.80)  # around those tiles
+AREAS["work"] = (9.7262, 44.772, 9.7473, 44.7853)  # around the phones of the third
 AREAS["arena"] = (9.8385, 44.772, 9.8596, 44.7853)  # around the phones of the last
 
 
