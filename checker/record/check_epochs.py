@@ -5,8 +5,9 @@ import collections
 import numpy as np
 
 from check_crowd import tile_of
+from history import CROWD_AREAS
 from world import AREAS, COUNTED, DUPLICATE, FEED, FEEDS, NONE, OUTSIDE, PLACES, SPARSE, VERDICTS
-from world import EXCLUDED, TILE_HEIGHT, TILE_WIDTH, K, sides
+from world import CROWD_TILES, EXCLUDED, TILE_HEIGHT, TILE_WIDTH, K, sides
 
 EDGE = 2e-5  # degrees: a phone this near an edge may be on either side
 SMALLEST_SIDE = 100  # of a region, in metres
@@ -221,6 +222,7 @@ class Epoch:
         stored = np.zeros(len(self.most.by_tile) + 1, int)
         for cell in self.cells:
             stored[-1 if (tile := tile_of(cell.box)) is None else tile] += cell.weight
+        self.stored_by_tile = stored[:-1]
         doubtful = sum(
             self.history.crowd_tables.verdicts_of(self.number - n)[v]
             for n in range(4)
@@ -285,8 +287,13 @@ class Epoch:
         if area == "all":
             least, most, due = self.total, self.total, self.ideal.total
         elif not self.whole or self.most.total - self.least.total >= 100:
-            least = max(least, point["min"], point["count"] - 250)
-            most = min(most, point["max"], point["count"] + 250)
+            count = point["count"]
+            if area in CROWD_AREAS:  # their boxes cut regions, but hold all of their tiles' phones
+                count = self.stored_by_tile[CROWD_AREAS[area]].sum()
+            slack = 250 * (CROWD_TILES if area == "crowd" else 1)
+            least, most = max(least, point["min"], count - 250), min(
+                most, point["max"], count + slack
+            )
         low, high, coverage = min(1, least / max(1, due)), most / max(1, due), point["coverage"]
         self.coverage[area] = (point["complete"], coverage, low)
         in_doubt = point["complete"] is None and coverage is None

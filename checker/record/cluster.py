@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import http.client
 import json
 import os
@@ -275,6 +276,7 @@ class Cluster:
             time.sleep(0.1)
         raise RuntimeError("no leader")
 
+    @functools.cache
     def java_and_classpath(self):
         """Those of the running nodes, so that the library is of the same build."""
         args = Path(f"/proc/{self.processes[self.proxies[0]].pid}/cmdline").read_text().split("\0")
