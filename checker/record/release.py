@@ -23,16 +23,17 @@ RUNS = {
     "takeovers": """record.py --proxies 5 --sites --crowd 400000 --flows UTC
         kill:owner@0.95+2/5 pause:owner@1.02+4/5 kill:ownersite@1.05+2 pause:returned@0.98+3/15
         takeover takeover takeover takeover
-        kill:owner&after:0.4&pause:standby@0.95+3/25""",
+        kill:owner&after:0.4&pause:standby@0.95+3/15
+        stutter:owner:2500&after:11&kill:standby@0.5+3/15""",
     "features": """record.py --crowd 200000 --places 99998 --numbers --cells --coarse 1500
-        --exports --alerts --scale 0.5 --warm 40
-        scale random stop:watch+10 random kill:gateway+5 takeover drop:crowd+35/50 wait+20""",
+        --exclusions --exports --alerts --scale 0.5 --warm 40
+        scale random stop:watch+10 random kill:gateway+5 takeover drop:crowd+35/50""",
     "shedding": """record.py --crowd 200000 --leap 1500000 --scale 0.4
         surge:all&after:21&kill:owner@0+10/70 surge:all&after:21.1&stutter:proxies:1200@0+3/70
         surge:all&after:20.9&pause:owner@0+5/80""",
     "replay": "replay.py --pace 3",
-    "feeds": """record.py --exclusions --numbers --alerts --crowd 20000 --warm 40
-        deploy:csv+20 random stop:csv+35/40""",
+    "feeds": """record.py --numbers --crowd 200000 --warm 40
+        deploy:csv+20 stop:csv+35/40 kill:owner&stop:crowd&lack:crowd:15+8/50""",
 }
 
 
