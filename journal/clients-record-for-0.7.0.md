@@ -61,7 +61,19 @@ These ran at `0030ddc3`, and the last two at `c6255d2e`. **Two clusters shared f
   It was then countable in under 3 s, and the next epoch was taken whole. The answers said `false`. Both followed a first epoch that took over 4 s, but so did two starts that shed nothing. The cause is not traced; it is [core-16](bug-core-16-four-failures-not-shown-again.md)'s kind.
 - **The epoch of 16.4 s** lost its leader while the other cluster was being created on the same cores. That is [core-6](bug-core-6-a-slow-leader-makes-counts-late.md). In the other 95 faults, no report took over 13.0 s.
 
-### Where the checker was wrong
+## Against the fixes of awaited towns and stalls
+
+These ran at `241957eb`, each on two cores.
+
+| Run | Seed | Result |
+|---|---|---|
+| 800,000 phones, near the limit, and leaps of as many: with stalls, thin links and a pause | 7709 | Held. No epoch that began over 10 s after its fault was shed. |
+| A feed is killed, and 30% of an arena of 2,000 switch off. The rest leave 50 s later. | 7708 | **The empty arena read `false` for 70 s,** until it filled again. The whole area then went between `null` and `true` three times. |
+| All proxies and a feed are killed, and the feed returns without 15% of a town of 38,000 | 7710 | **`null`, where rule 6 has `false`.** The run ended 70 s later, before that wait did. |
+
+The last two are [cover-94](bug-cover-94-what-awaited-towns-miss.md). No short count read `true`.
+
+## Where the checker was wrong
 
 | It said | But |
 |---|---|
@@ -69,4 +81,5 @@ These ran at `0030ddc3`, and the last two at `c6255d2e`. **Two clusters shared f
 | `complete` is `null` for no reason: after a surge's phones went at once, or after a deploy that lacked 5% beside a kill | P3 allows both. The second was excused only if it came alone. |
 | An alert is missing | It took a withheld tile's `max` for a crowd. |
 | A step of `1d` ignores midnight | Such steps start at `from`. Only weeks and months start at their calendar's marks. |
+| An arena's `coverage` is too high, and a town's count too short for `true` | It bounded their phones by `count`, in boxes that cut regions. It now goes by their tiles. |
 | A tile's `max` is wrong | It counted the tiles that a box only touches. |
