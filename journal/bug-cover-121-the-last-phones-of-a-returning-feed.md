@@ -24,4 +24,8 @@ and two seeds of `RandomFeedsTest` got a `coverage` that was too low, or none. S
 
 Taking the phones that come back off those that run out would end the first cause at any age. But it changes what every night and airport is excused, and was too large a change for a release's last hours.
 
+**Afterwards,** on the code of 24b344c5, all 276 virtual runs passed: 71 of `stoppedFeeds…`, 61 of its closed feed alone, 79 of a dead feed, 24 of a takeover and 41 of an overload.
+About a fifth had other seeds' loads. The worst error inside an even loss was 0.013. They have no JSON feed, gateway or fault of a server.
+All 15 real runs passed too, which were each test of `PromisesIT`, `FreshnessIT` and `PlantedBugsIT` at least once, mostly two at a time on four cores.
+
 **Tests.** `LastPhonesTest`, all of which failed before. The second cause has only the virtual runs.
