@@ -10,13 +10,20 @@ Each run had three cores of a machine whose other cores were busy, and real proc
 | `history.py`, seed 1 | Before the last fixes | 378 closed answers of 0.6.0 kept their bytes at each node's move, after `upgrade finish`, and when its backup was restored into 0.7.0. So did four kinds of dump. With flows, scales and 12,000 places there were 705, and they kept theirs through this release's backup. |
 | `live.py --ids country --back --seed 2` | Before the last fixes | Every node moved three times. Each of 41 epochs had all 13,300 phones, once. 625 answers kept their bytes, and none of 4,859 questions failed. |
 | `live.py --ids number --seed 3` | `c6255d2e` | Nothing broken: 23 epochs, 471,800 reports, 391 answers. |
+| `live.py --ids imsi --seed 4` | `7bc0a09b` | Nothing broken: 24 epochs, 487,700 reports, 386 answers. |
+| `history.py --seed 2` | `7bc0a09b` | Nothing broken: 383 answers of 0.6.0, 719 in all, and both backups. |
+| `live.py --ids uuid --seed 5` | `7bc0a09b` | **`complete` stayed `null` until a `source retire`,** as told below. All else held: 51 epochs, 922,200 reports, 874 answers. |
 | Step 1 left out, with no `country` | Before the last fixes | The first new proxy takes no JSON, `status` names the command to run, and `ok-to-stop` refuses the next node. Once the kind is stated, it names the made-up line. No report was lost, and no opt-out. |
 | A `country`, a made-up name left in the list, and then `ids=text` | The same | Likewise. |
 | `./throng demo` from a fresh clone | `5e8940d3` | It built, answered and served its page after 180 s. |
 | The archive's `demo --exit`, with no checkout, and only Java and 13 POSIX tools on the path | `5e8940d3` | It answered after 133 s. |
 
-The product had no fault in any of them. `complete` was `null` from the first new proxy until the last feed of 0.6.0 had closed, and `true` within 40 s of that.
+No count was wrong in any of them. In all but one, `complete` was `null` from the first new proxy until the last feed of 0.6.0 had closed, and `true` within 40 s of that.
 On the way back to 0.6.0 it was `false` for three epochs, with no phone missing.
+
+In that one, the script's exclusion happened to begin during the rolling restart, and took all 300 phones of a hamlet. Its source was still `fallen` five minutes after `upgrade finish`, and the service area `null`.
+`dump --coverage` listed the hamlet's square. So the cause is most likely the wait for [a town that empties during the upgrade](bug-cover-90-a-feed-that-dies-in-the-upgrade.md), which does not ask whether the ground is excluded. It was not run again alone.
+The changelog's remedy worked: after `source retire`, three epochs were `false`, and then `true`. The code was not changed, so no test marks it. The changelog now names the case, and the script takes that step when it arises.
 
 The scripts were wrong too, and the first two runs above ended as broken for it:
 
