@@ -74,6 +74,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A review of the last sender's rule: where it promises less, which tests are looser, and what read `true` while short](review-of-the-last-senders-rule.md)
 - [A second review of the last sender's rule](second-review-of-the-last-senders-rule.md)
 - [A review of awaited towns, repair by digest, and sheets of places](review-of-towns-repair-and-sheets.md)
+- [A review of the last changes for 0.7.0: tests, promises and awaited towns](review-of-the-last-changes-for-0.7.0.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)

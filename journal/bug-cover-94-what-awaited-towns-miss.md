@@ -14,7 +14,7 @@
 | **Open:** under a long carry, a successor lacks 12% of a town whose phones report every four minutes | `true` for some minutes | They run out at 3% a minute, and the census falls by 2% of that. So the town lacks its 4% only as the last run out. | `norDoPhonesThatReportSeldomUnderALongCarry`, marked |
 | **Open:** all proxies restart, 13% of a town never return, and as many switch on in another | `true` | Under 15% passes for a move, so that a rush hour is not doubted. A surge that ends in a pause excuses as much; that was read, and not run. | `growthElsewhereHidesNotEvenAnEighthAfterLostTables`, marked |
 | **Open:** over half of a town switch off as its run closes or is killed | `false` until it has its number, or `source retire` | A run that leaves half a tile behind is never forgotten, since another town's feed is no successor | `norOneOfWhichMostDoAsItsRunCloses`, marked |
-| **Open:** 8% of a station switch off as its run closes or is killed, and the rest leave within 30 s | Likewise, where 0.6.0 should read `true`, as it did for the stadium | That half is judged a minute later, of the phones that the tile has then | `norIsAStationWhoseTrainLeavesAtOnce`, marked |
+| **Open:** 8% of a station switch off as its run closes or is killed, and the rest leave within 30 s | Likewise, where 0.6.0 read `true` | That half is judged a minute later, of the phones that the tile has then | `norIsAStationWhoseTrainLeavesAtOnce`, marked |
 | **Open:** a fifth of a fair of six tiles switch off in a kill, and it then empties | Likewise | Only four tiles count as one town, so the run is kept | `norAFairThatFillsSixTiles`, marked |
 | **Open:** a slow surge in a town's square ends in a pause, and the town never returns | `true` | Gains that are too thin to place are all taken off each tile | `norDoesItHideATown`, marked |
 
@@ -24,6 +24,14 @@ Two commits tried to fix the last three, and were taken back at once. "Let a tow
 "Share a thin surge out among its tiles" showed the town, but made the healthy surge `null`.
 
 With 7% under the long carry, they run out more slowly than in a night, and it stays `true`. `UnseenLossesTest` has those twin runs.
+
+Three more are open, and have no test. [The last review](review-of-the-last-changes-for-0.7.0.md#awaited-towns-on-real-processes) saw them on real processes after the code was frozen, and did not trace them.
+
+| Case | It read | Likely cause |
+|---|---|---|
+| A fifth of an airport's phones switch off in a kill, and as many others switch on there | `false`, with a `coverage` of 0.88, though it had its old number | Both were counted for a carry, and the census kept that higher number |
+| Under a carry of six minutes, a killed run's successor lacks 7% of the whole source, whose phones report every four | `true`, as in 0.6.0. The promise allows 4%. | Unknown |
+| A surge ends in a pause, while other sources lack phones | `null` for a healthy source in another district, for 9 epochs in one run and at least 13 in another | The service area's lack is put down to the surge's source, and `lacksWhereThin` then awaits all of it |
 
 ## A small sample
 
