@@ -31,7 +31,7 @@ Three more are open, and have no test. [The last review](review-of-the-last-chan
 |---|---|---|
 | A fifth of an airport's phones switch off in a kill, and as many others switch on there | `false`, with a `coverage` of 0.88, though it had its old number | Both were counted for a carry, and the census kept that higher number |
 | Under a carry of six minutes, a killed run's successor lacks 7% of the whole source, whose phones report every four | `true`, as in 0.6.0. The promise allows 4%. | Unknown |
-| A surge ends in a pause, while other sources lack phones | `null` for a healthy source in another district, for 9 epochs in one run and at least 13 in another | The service area's lack is put down to the surge's source, and `lacksWhereThin` then awaits all of it |
+| A surge ends in a pause, while other sources lack phones | `null` for a healthy source in another district, for at least 13 epochs, though each source had declared its area | The service area's lack is put down to the surge's source, and `lacksWhereThin` then awaits all of it |
 
 ## A small sample
 

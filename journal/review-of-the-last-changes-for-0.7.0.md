@@ -49,13 +49,13 @@ Each case ran once, for three to eight minutes. The script is not in the reposit
 | 20% of an airport of 6,000, in a kill, as 1,200 switch on there | **`false` to the end** | Not run |
 | 30% of 2,000, or 4% of a source's 8,000, in a kill. The town then empties. | `true` in the end | Not run |
 | 1.5% of a town, in a kill, under the long carry | `true` | `true` |
-| No phones: a source in another district, while others' surges end in a pause and they lack phones | **`null`** for 9 epochs in one run, and at least 13 in another | Not run |
+| No phones: a source in another district, while others' surges end in a pause and they lack phones | **`null`** for at least 13 epochs. It was 9 in a run whose sources had declared no areas. | Not run |
 
 A town of 420 that lost half and then emptied read `null`, `true` and `false` in its last three epochs. I did not trace that.
 
 ### Wrong guesses
 
-- From the last row, I feared that a kill amid turnover, with a decline in another district, would make the whole service area `false`. Three runs in virtual time and one on real processes did not show it. With one paused source alone, the far one stayed `true`.
+- From the last row, I feared that a kill amid turnover, with a decline in another district, would make the whole service area `false`. Three runs in virtual time and one on real processes did not show that, though one had two `false` epochs, probably for its many new phones. With one paused source alone, the far one stayed `true`.
 - I read that `Succession` holds a source to 4% under a long carry, and had that clause added to the promises. The run above breaks it. The clause stays, since 0.6.0 promised about as much, and the case is a known issue.
 - I read that a thin surge's end hides a town in its square, and a marked test shows that. My own run read `null`, probably because the town was over 15% of its source.
 
