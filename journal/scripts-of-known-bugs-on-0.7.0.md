@@ -22,7 +22,7 @@ Up to five clusters shared four cores, most with the quick compiler only, and mo
 | Nodes | `add_rerun`, `drain_gives_vote_to_dead`, `recover_after_replacement`, `remove_beside_dead`, `tour` |
 | Partners, 0.5.0 | `camara_future`, `crowd_too_few`, `events_hide_rush`, `resume_with_history`, `retired_alert`, `timetable`, `usual_after_set_zone` |
 | Privacy | `exclusion_removed`, `info_notes`, `refusals_uncounted`, `revoked_key_cut_gateway`, `watch_audit`, `watch_history` |
-| Completeness | `acked_epoch_predicted`, `dead_feed_forgotten`, `dead_feed_late_in_epoch`, `known_core50_backlog`, `known_cover35_surge_two_proxies`, `known_cover36_idle_late`, `known_est62_lone_crowd`, `new_ground_complete`, `shorter_carry_complete` |
+| Completeness | `acked_epoch_predicted`, `dead_feed_forgotten` and `dead_feed_late_in_epoch` (at both commits), `deploy_never_complete --retry`†, `known_core50_backlog`, `known_cover35_surge_two_proxies`, `known_cover36_idle_late`, `known_est62_lone_crowd`, `new_ground_complete`, `shorter_carry_complete` |
 | Replays and ranges | `network_crowd_range_misses`, `opt_out_spellings`, `platform_range_misses`, `slow_clocks_refuse_the_file` |
 | Restores and rotations | `remove_rerun`, `rotate_after_loss`, `rotate_unrevokes`, `rotate_voids_backup`, `zone_changes_usual` |
 | Inputs | `absent_disk_is_final`, `batch_loses_all_but_one`, `block_splits_a_number`, `cell_point_passes_for_gps`, `cell_range_read_as_fine`, `exclusion_has_no_margin`, `glue_prefix_blames_schema`, `local_number_misses_opt_out`, `nested_accuracy_unread`, `outline_column_ignored`, `own_name_is_loopback`, `renumbered_phone_misses_opt_out`, `same_date_is_ten_seconds`, `schema_id_in_header`, `second_cluster_takes_partitions` |
@@ -31,7 +31,7 @@ Up to five clusters shared four cores, most with the quick compiler only, and mo
 | Time zone rules† | `java_changes_closed_answer`, with Java 17.0.8 as the other |
 | Slow disks† | `slow_disks`: data was at most 13 s old. With `ms=100 proxies=15 fault=hiccup`, it was 17 s. Neither had a gap. |
 
-`events_hide_rush` and `timetable` first ran out of the seven minutes that they were given, and passed with longer.
+`events_hide_rush`, `timetable` and `deploy_never_complete --retry` first ran out of the time that they were given, and passed with longer.
 
 ## Passed after a change to the set-up
 
