@@ -1,9 +1,23 @@
 # The upgrade to 0.7.0, its fixture and its archive
 
 A model that wrote none of this release followed the changelog and the manual. Its scripts are in `checker/upgrade`.
-Each run had three cores of a machine whose other cores were busy, and real processes of 0.6.0 (`945f37c3`): three proxies, four storage servers and two gateways.
+The runs had three or four cores of a busy machine, at times two runs together. Each upgrade had real processes of 0.6.0 (`945f37c3`): three proxies, four storage servers and two gateways.
 
-## The runs
+## On the release's code
+
+This is `9e865c76`.
+
+| Run | Result |
+|---|---|
+| `history.py --seed 7` | Nothing broken. 383 closed answers of 0.6.0 kept their bytes, also from its backup. With the new features there were 715, and they kept theirs through this release's backup. |
+| `live.py --ids text --seed 6` | Nothing broken: 25 epochs, 503,600 reports, 410 answers. |
+| `live.py --ids country --seed 8` | Nothing broken: 24 epochs, 487,700 reports, 385 answers. |
+| `./throng demo` from a fresh clone | **The first try failed:** `history.py`, started beside it, took a port that the demo had just chosen, and the demo said so. Alone, on 11 cores, it served its page after 93 s. |
+| The archive's `demo --exit`, outside the checkout, with Java alone | It answered after 101 s. |
+
+In both live runs the exclusion began during the restart, so the script ran `source retire`, and three epochs read `false`.
+
+## Earlier runs
 
 | Run | Code | Result |
 |---|---|---|
