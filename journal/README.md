@@ -445,6 +445,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-60: an area inside an even loss gets no coverage](bug-cover-60-thin-tiles-make-an-even-loss-uneven.md)
 - [cover-120: a light loss is now and then off by a little over 0.02](bug-cover-120-a-light-loss-is-a-little-off.md)
 - [cover-121: the last phones of a returning feed were missed too little](bug-cover-121-the-last-phones-of-a-returning-feed.md)
+- [cover-122: `false` for a carry after a feed was cut off](bug-cover-122-false-after-a-cut-off-feed.md)
+- [cover-123: an exclusion that begins during the upgrade leaves `complete` null](bug-cover-123-an-exclusion-during-the-upgrade.md)
 - [cover-61: a feed that is short of a core declares a hole](bug-cover-61-a-feeds-own-stall-reads-as-a-hole.md)
 - [cover-62: a brief fault of a large source hides a town's loss](bug-cover-62-a-brief-fault-in-a-slow-town.md)
 - [cover-63: one of two runs of a named part is killed, and is not missed](bug-cover-63-a-second-run-of-a-named-part.md)

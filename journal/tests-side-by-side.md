@@ -59,3 +59,8 @@ Tests in virtual time could use them from a session of the lowest weight. That w
 The tests in virtual time have no waste to cut. In `FaultSimulationTest` and `SuccessorsTest` the largest part is Ed25519, at 10%, and the simulator's own queue takes 3 to 4%.
 Their JVMs do start slowly: on one core, 60 seeds took 105 s under a profiler, and 300 took 334. So short classes share a JVM for up to four minutes.
 The first compiler alone ran those 60 in 83 s, so jobs of under 45 s use it. With a limit of 100 s, one class whose time was recorded too low ran for over five minutes.
+
+## Release 0.7.0
+
+Two whole runs on a quiet machine took 19.5 and 18.9 minutes, the second with renewed times. In the first, jobs held cores for 570 minutes, so no order beats 17.8.
+The aim of 15 is missed. It needs the clusters' idle cores, and sharing those is what made their tests fail above.
