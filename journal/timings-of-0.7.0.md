@@ -3,6 +3,32 @@
 Each pair ran in turn, three times, on a fresh virtual machine with 32 AMD EPYC cores. Release 0.6.0 is `945f37c3`, and [the first version](first-version.md) is `3152165a`.
 *Waited* is the seconds for which the machine's cores waited for their host. No run is left out.
 
+## The city with history, against 0.6.0
+
+```sh
+./throng bench --rough --history 14d --places 300 --board
+```
+
+| | 0.6.0 | `9e865c76` |
+|---|---|---|
+| Waited, s | 7, 17, 7 | 2, 11, 3 |
+| Count p50, ms | 4,215, 776, 5,050 | 1.24, 1.21, 1.15 |
+| Count p99, ms | 8,962, 7,975, 10,019 | 11.7, 12.0, 12.7 |
+| The gateway's cores | 4.42, 4.29, 4.34 | 1.03, 1.03, 1.06 |
+| Storage's | 1.88, 2.01, 1.66 | 0.43, 0.39, 0.37 |
+| The proxies' | 0.68, 0.71, 0.67 | 0.66, 0.65, 0.64 |
+| Million phones a core | 0.57, 0.57, 0.60 | 1.89, 1.93, 1.93 |
+| A board of 300 places, median, ms | 662, 751, 678 | 126, 155, 124 |
+| The slowest board | 1,020, 1,199, 1,192 | 165, 219, 265 |
+| The first board | 2,988, 1,724, 2,315 | 964, 922, 815 |
+| Storage's memory, GB | 7.5, 9.0, 7.5 | 6.5, 6.5, 9.1 |
+| Its largest server's, MB | 206, 244, 198 | 170, 175, 240 |
+| The slowest report to be countable, s | 10.9, 10.9, 10.8 | 10.8, 10.8, 10.8 |
+
+In all six runs every report was served, no count failed, even in the warm-up, and 120,000 checked answers were right.
+Release 0.6.0 can't keep up with 1,000 counts a second here, so its times are mostly those of a queue. Storage's memory shows no clear gain.
+The targets of 4 million phones a core, and of 50 ms for a board, are missed.
+
 ## The country, against 0.6.0
 
 ```sh
