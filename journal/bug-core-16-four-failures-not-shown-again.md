@@ -133,3 +133,7 @@ A cold loop's measure rose quickly, but a second stall still set it for good. [O
 
 **That is mostly fixed.** A measure is now [taken back if the links are seen to carry far more](stalls-and-thin-links.md). Letting it rise quickly was tried on separate machines, and failed.
 A host that is slow just as the load leaps still sets it, and a leap on links of 60 Mbit/s is late.
+
+## Two more, from the clients' record
+
+[The record for 0.7.0](clients-record-for-0.7.0.md#on-the-release) found a needless shedding at a cold start, and a late epoch at a slot's end with 100,000 places. Neither is traced, and neither has a marked test.

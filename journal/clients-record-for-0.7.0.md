@@ -57,7 +57,7 @@ These ran at `0030ddc3`, and the last two at `c6255d2e`. **Two clusters shared f
 ### What was found
 
 - **A new cluster with flows on was unhealthy until its first feed.** It called an hour overdue that had ended before the cluster existed. That is fixed.
-- **A cold start on busy cores can shed an epoch that would have fitted.** In two starts of eight, the first full epoch was shed to 53% and 67%, about the floor of 100,000 reports a proxy.
+- **A cold start on busy cores can shed an epoch that would have fitted.** In two starts of eight, the first full epoch was shed to 53% and 67%.
   It was then countable in under 3 s, and the next epoch was taken whole. The answers said `false`. Both followed a first epoch that took over 4 s, but so did two starts that shed nothing. The cause is not traced; it is [core-16](bug-core-16-four-failures-not-shown-again.md)'s kind.
 - **The epoch of 16.4 s** lost its leader while the other cluster was being created on the same cores. That is [core-6](bug-core-6-a-slow-leader-makes-counts-late.md). In the other 95 faults, no report took over 13.0 s.
 
@@ -72,6 +72,32 @@ These ran at `241957eb`, each on two cores.
 | All proxies and a feed are killed, and the feed returns without 15% of a town of 38,000 | 7710 | **`null`, where rule 6 has `false`.** The run ended 70 s later, before that wait did. |
 
 The last two are [cover-94](bug-cover-94-what-awaited-towns-miss.md). No short count read `true`.
+
+## On the release
+
+`checker/record/release.py out --seed 90417` ran once on `9e865c76`, in ten minutes on 11 cores. Each run had two or three to itself. **It exited with 1.** It caught all 20 planted errors.
+
+| Run | Reports, millions | Faults | Result |
+|---|---|---|---|
+| `takeovers` | 14.9 | 10 | Held. Resting shards woke in eight, and the slowest report took 12.6 s. |
+| `replay` | 4.1 | 11 | Held |
+| `features` | 5.7 | 6 | **Shed at its start, and one epoch took 15.5 s with no fault.** The rest held. |
+| `feeds` | 5.1 | 3 | **Shed at its start.** A town that lacked 15% read `false`, and 0.85. C19 failed too; see below. |
+| `shedding` | 20.3 | 3 | V7 failed for one report; see below. The rest held. |
+
+No acknowledged report was lost or doubled, no closed answer changed, and no short count read `true`.
+
+**The cold start needs no second cluster.** In all, four of 17 starts with 200,000 phones or more shed a third to a half of their first full epoch. That breaks *available* for that epoch, and answers were `false` for three more.
+The log says "this proxy held 84747 reports, and its memory and settings allow 644349". So neither the pace nor the links set the share, and our guess of the floor of 100,000 reports was wrong.
+By reading, that leaves `NewPhones`, which times early scans in cold code, and which the log does not name. That was not confirmed.
+
+**With 100,000 places, a slot's last epoch is slow.** Other epochs were countable about 1.5 s after their end. This one took 5.5 s, as an exclusion began and an operator's command started, with three proxies on three cores.
+Two runs with no fault then took 3.5 s, and 4.5 s with an exclusion. An earlier run had taken 3.5 s. Each was its cluster's first slot, so warm proxies may be quicker; later slots were not measured.
+
+The checker still has two mistakes, which showed after the code was frozen:
+
+- V7 allows no margin at a tile's edge. It moved a driver along its velocity to 2 cm inside a full tile, and the proxies called it `sparse` in the thin one beside it.
+- C19 demands a number of any area of 8,000 phones, also across the edge of a loss, where none is promised. It also asks for one from a town that a killed feed had lacked for over a minute. The manual allows `null` if the missing may be long switched off; the cause of this one was not traced.
 
 ## Where the checker was wrong
 
