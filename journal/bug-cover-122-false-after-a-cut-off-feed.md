@@ -14,3 +14,16 @@
 
 **Cause.** It is not traced. The time fits [the first rule](../docs/reference/coverage.md#the-rules): after a pause, a sender vouches for nobody for a carry.
 So it may be [cover-67](bug-cover-67-a-whole-town-reads-false.md) again, or the checker may demand more than P3 does.
+
+## A second case, at full size
+
+    ./throng chaos --seed 41201 --full-size --flows
+
+At 9e865c76, the western part of the service area read `false` for three epochs where the checker demands `true`. They began with the seventh of ten faults, a killed leader, which followed a pause of 80 s.
+No feed was cut off. The two sound feeds stayed complete, and the feed that misbehaves had been `lapsed` for a minute. It was run once, and is not traced, so it may have another cause.
+
+Nothing else was broken in that run: 123 million reports were counted, 13,142 answers were checked, and the slowest report was countable in 12.2 s.
+
+`chaos --seed 41202 --full-size` failed in the same way, with flows off: three areas read `false` for the one epoch in which the leader was killed at its freeze, the eighth of its faults.
+Again nothing else was broken, in 13,028 answers, and the slowest report took 12.7 s. So **both of the release's full-size seeds failed**, where seed 31101 had passed at 167f310d4.
+[cover-121](bug-cover-121-the-last-phones-of-a-returning-feed.md), which excuses fewer missing phones, came between them, and is the first suspect. No run has tested that.
