@@ -11,14 +11,17 @@ public final class Build {
   /** The cluster version that release 0.7.0 brings. */
   public static final int VERSION_7 = 7;
 
-  /** That of the previous release. Nothing up to it waits for the cluster's version. */
+  /** The cluster version that release 0.8.0 brings. */
+  public static final int VERSION_8 = 8;
+
+  /** That of the oldest release that may run beside this one. Nothing up to it is gated. */
   public static final int PREVIOUS_VERSION = 6;
 
   private Build() {}
 
   /** The highest {@linkplain CatalogPart#CLUSTER_VERSION cluster version} that it knows. */
   public static int newestVersion() {
-    return VERSION_7;
+    return VERSION_8;
   }
 
   /** Throws a {@link FormatException} if a cluster's version is too new for this release. */
