@@ -8,11 +8,12 @@ import throng.model.legacy.EpochCoverage;
 /** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
 public sealed interface EpochTotals {
   /** The estimator that this release names in its manifests, once an upgrade is finished. */
-  int CURRENT_ESTIMATOR = 3;
+  int CURRENT_ESTIMATOR = 4;
 
   /** The estimator for a new epoch. An older gateway would take a later one for its own. */
   static int estimatorUnder(Catalog catalog) {
-    return catalog.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_7 ? CURRENT_ESTIMATOR : 2;
+    int version = catalog.get(CatalogPart.CLUSTER_VERSION);
+    return version >= Build.VERSION_8 ? CURRENT_ESTIMATOR : version >= Build.VERSION_7 ? 3 : 2;
   }
 
   Rules rules(Parameters parameters);

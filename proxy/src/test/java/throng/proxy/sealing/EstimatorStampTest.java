@@ -19,7 +19,7 @@ import throng.proxy.decisions.LedgerState;
 class EstimatorStampTest {
   /** Until then a gateway of release 0.6.0 may answer too, and both must give the same bytes. */
   @ParameterizedTest
-  @CsvSource({"5, 2", "6, 2", "7, 3"})
+  @CsvSource({"5, 2", "6, 2", "7, 3", "8, 4"})
   void anEpochNamesTheNewEstimatorOnlyOnceTheUpgradeIsFinished(int version, int estimator) {
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 10.02, 45.01), ClockSource.WALL);
     Catalog catalog =
