@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.memory.HeapAccount;
 import throng.gateway.question.Footprint;
 import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
@@ -64,6 +65,7 @@ final class AnswerCache {
 
   private final SlidingCounts sliding;
   private final long maxBytes;
+  private final HeapAccount.Share share;
 
   /** The least recently used comes first. */
   private final Map<Asking, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
@@ -79,11 +81,12 @@ final class AnswerCache {
   private long evictedAt = -SIGHTINGS;
   private long now;
 
-  AnswerCache(SlidingCounts sliding) {
-    this(sliding, MAX_BYTES);
+  AnswerCache(SlidingCounts sliding, HeapAccount heap) {
+    this(sliding, heap, MAX_BYTES);
   }
 
-  AnswerCache(SlidingCounts sliding, long maxBytes) {
+  AnswerCache(SlidingCounts sliding, HeapAccount heap, long maxBytes) {
+    share = heap.share(maxBytes, this::shrink);
     this.sliding = sliding;
     this.maxBytes = maxBytes;
   }
@@ -143,11 +146,16 @@ final class AnswerCache {
     long own = ownBytes(asking, last) + (shared == null ? Footprint.ofAreas(last.plan) : 0);
     bytes += own;
     release(entries.put(asking, new Entry(last, own, shared)));
-    for (Iterator<Entry> oldest = entries.values().iterator(); bytes > maxBytes; ) {
+    shrink(maxBytes);
+  }
+
+  private void shrink(long most) {
+    for (Iterator<Entry> oldest = entries.values().iterator(); bytes > most; ) {
       release(oldest.next());
       oldest.remove();
       evictedAt = now;
     }
+    share.set(bytes);
   }
 
   private void release(@Nullable Entry entry) {

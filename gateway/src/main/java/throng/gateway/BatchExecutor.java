@@ -57,6 +57,19 @@ public final class BatchExecutor {
   }
 
   /**
+   * Does all the work on a batch, once the memory for its items is reserved.
+   *
+   * @param keepsAnswers whether the work keeps its {@link #answers}, and does not just {@link
+   *     #write}
+   */
+  public <T> CompletableFuture<T> holding(
+      Caller caller, Batch batch, boolean keepsAnswers, Supplier<CompletableFuture<T>> work) {
+    boolean withAnswers = keepsAnswers || batch.terms().additions().inPeople();
+    return (batch.listed() != null ? completedFuture(batch.listed().size()) : places.count(caller))
+        .thenCompose(items -> caller.holding(Footprint.ofItems(items, withAnswers), work));
+  }
+
+  /**
    * A batch's items, once it is clear that they are within the limits and their places exist.
    * {@code "*"} takes in the places whose counting has yet to begin.
    */
@@ -115,16 +128,16 @@ public final class BatchExecutor {
   /**
    * Writes all the answers in order, or none. {@code writer} may run on any thread.
    *
-   * @param memory the request's, which holds what has been written until this ends
+   * @param held grows by what is written. The caller releases it once the texts are joined.
    */
   public CompletableFuture<List<byte[]>> write(
       Caller caller,
       List<Batch.Item> items,
       Terms terms,
       Window window,
-      Reservation memory,
+      Reservation held,
       BiFunction<Batch.Item, ItemAnswer, byte[]> writer) {
-    Reservation held = memory.another();
+
     Consumer<byte[]> hold = text -> Footprint.reserve(held, held.bytes() + text.length);
 
     return swept(caller, items, terms, window)
@@ -140,8 +153,7 @@ public final class BatchExecutor {
                                 text -> {
                                   hold.accept(text);
                                   return text;
-                                })))
-        .whenComplete((all, failure) -> held.release());
+                                })));
   }
 
   /** The texts of those that have been swept, and nothing for the others. */

@@ -2,15 +2,15 @@ package throng.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import throng.gateway.answer.BatchWriter;
 import throng.gateway.answer.ItemAnswer;
+import throng.gateway.memory.LruCache;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.Extent;
 import throng.gateway.question.AnswerFormat;
@@ -23,6 +23,7 @@ import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
 import throng.index.zones.TimeZones;
 import throng.net.MemoryBudget;
+import throng.net.MemoryBudget.Reservation;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
@@ -42,21 +43,21 @@ public final class BatchRoute implements RequestPipeline.Handler {
       HashCode body,
       Window window) {}
 
-  private record Answered(Response response, int items, Extent extent) {}
+  private record Answered(Response response, double costAgain, Extent extent) {}
 
   private final StorageReaders readers;
   private final BatchExecutor batches;
 
   /** A control room shows one board on many screens. */
-  private final Cache<Asking, Answered> answered =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MemoryBudget.partOfMemory(32))
-          .weigher(
-              (Asking asking, Answered answer) -> BYTES_PER_ENTRY + answer.response.body().length)
-          .build();
+  private final LruCache<Asking, Answered> answered;
 
   public BatchRoute(StorageReaders readers, BatchExecutor batches) {
+    answered =
+        readers
+            .heap()
+            .cache(
+                MemoryBudget.partOfMemory(32),
+                (asking, answer) -> BYTES_PER_ENTRY + answer.response.body().length);
     this.readers = readers;
     this.batches = batches;
   }
@@ -85,6 +86,7 @@ public final class BatchRoute implements RequestPipeline.Handler {
 
   private CompletableFuture<Response> answer(
       Caller caller, Request request, Batch batch, Window window) {
+    Footprint.reserve(request.memory(), Footprint.ofKept(request.body(), batch));
     AnswerFormat format = AnswerFormat.of(request, formats());
     if (batch.terms().additions().flat() && format != AnswerFormat.GEOJSON) {
       throw Problem.invalid("flat", "is a form of GeoJSON, so ask with format=geojson");
@@ -98,24 +100,48 @@ public final class BatchRoute implements RequestPipeline.Handler {
             format,
             Hashing.sha256().hashBytes(request.body()),
             window);
+    // Screens that ask together wait for the first, and then find its answer.
+    return repeat(caller, asking)
+        .orElseGet(
+            () ->
+                batches.holding(
+                    caller,
+                    batch,
+                    /* keepsAnswers= */ false,
+                    () ->
+                        repeat(caller, asking)
+                            .orElseGet(() -> workOut(caller, request, batch, asking))));
+  }
+
+  private Optional<CompletableFuture<Response>> repeat(Caller caller, Asking asking) {
     Answered known = answered.getIfPresent(asking);
-    if (known != null) {
-      caller.extent().add(known.extent);
-      caller.charge(Cost.REPEAT * known.items);
-      return completedFuture(known.response);
+    if (known == null) {
+      return Optional.empty();
     }
-    BatchWriter writer = new BatchWriter(format, batch.terms());
+    caller.extent().add(known.extent);
+    caller.charge(known.costAgain);
+    return Optional.of(completedFuture(known.response));
+  }
+
+  private CompletableFuture<Response> workOut(
+      Caller caller, Request request, Batch batch, Asking asking) {
+    BatchWriter writer = new BatchWriter(asking.format, batch.terms());
     BiFunction<Batch.Item, ItemAnswer, byte[]> write = (item, answer) -> writer.write(answer);
+    Reservation held = request.memory().another();
     return batches
-        .items(caller, batch, window)
+        .items(caller, batch, asking.window)
         .thenCompose(
-            items -> batches.write(caller, items, batch.terms(), window, request.memory(), write))
+            items -> batches.write(caller, items, batch.terms(), asking.window, held, write))
         .thenCompose(
             texts ->
-                caller.readOn(
+                caller.join(
+                    held.bytes(),
                     () ->
                         new Answered(
-                            format.response(writer.join(texts)), texts.size(), caller.extent())))
+                            asking.format.response(writer.join(texts)),
+                            Math.min(caller.cost(), Cost.REPEAT * texts.size()),
+                            caller.extent())))
+        .whenComplete((whole, failure) -> held.release())
         .thenApply(
             whole -> {
               answered.put(asking, whole);

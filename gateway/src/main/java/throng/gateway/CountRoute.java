@@ -34,7 +34,7 @@ public final class CountRoute implements RequestPipeline.Handler {
 
   public CountRoute(StorageReaders readers, CountExecutor countExecutor) {
     follower = readers.follower();
-    answerCache = new AnswerCache(readers.past().sliding());
+    answerCache = new AnswerCache(readers.past().sliding(), readers.heap());
 
     this.countExecutor = countExecutor;
   }

@@ -107,15 +107,18 @@ public record GridRoute(
                   new GridUnits(readers, scales.get(), question, body.terms().additions());
               List<Window> steps = body.steps(parameters.epochs(), window);
               return steps.isEmpty()
-                  ? whole(caller, question, body, window, memory)
-                      .thenCompose(
-                          grid ->
-                              units.write(
-                                  caller,
-                                  window,
-                                  grid,
-                                  part -> whole(caller, question, body, part, memory),
-                                  map -> writer.response(question, map)))
+                  ? caller.holding(
+                      Footprint.ofSteps(question.cells()),
+                      () ->
+                          whole(caller, question, body, window, memory)
+                              .thenCompose(
+                                  grid ->
+                                      units.write(
+                                          caller,
+                                          window,
+                                          grid,
+                                          part -> whole(caller, question, body, part, memory),
+                                          map -> writer.response(question, map))))
                   : inSteps(caller, question, body, window, units, writer, memory);
             });
   }

@@ -3,6 +3,7 @@ package throng.gateway;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
 import throng.model.PartnerKey;
 import throng.net.http.Admission;
@@ -13,8 +14,6 @@ import throng.net.http.Response;
 record KeyAdmission(
     Function<Request, PartnerKey> authenticate, BiFunction<Request, Problem, Response> errors)
     implements Admission {
-  /** A question that waits for its turn, without its shape, which is charged once it is known. */
-  private static final int QUESTION_BYTES = 24 << 10;
 
   @Override
   public @Nullable String client(Request head) {
@@ -27,7 +26,7 @@ record KeyAdmission(
 
   @Override
   public long bytesFor(int bodyBytes) {
-    return (long) bodyBytes + QUESTION_BYTES;
+    return (long) bodyBytes + Footprint.OF_ANY_REQUEST;
   }
 
   @Override

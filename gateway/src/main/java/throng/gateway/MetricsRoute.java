@@ -43,7 +43,13 @@ public record MetricsRoute(StorageReaders readers, BatchExecutor batches)
                 readers
                     .resolver()
                     .window(caller.key().scope(), batch.terms().when(), "from", "to")
-                    .thenCompose(window -> answer(caller, request, batch, window)));
+                    .thenCompose(
+                        window ->
+                            batches.holding(
+                                caller,
+                                batch,
+                                /* keepsAnswers= */ true,
+                                () -> answer(caller, request, batch, window))));
   }
 
   private Batch read(byte[] asked) {

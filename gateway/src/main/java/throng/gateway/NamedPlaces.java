@@ -1,13 +1,13 @@
 package throng.gateway;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import throng.gateway.memory.LruCache;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Batch;
 import throng.gateway.question.Fields;
@@ -38,15 +38,10 @@ public final class NamedPlaces {
 
   private final ManifestFollower follower;
 
-  private final Cache<Drawing, Area> areas =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_CACHED_BYTES)
-          .weigher((Drawing drawing, Area area) -> area.heapBytes())
-          .build();
+  private final LruCache<Drawing, Area> areas;
 
   public NamedPlaces(ManifestFollower follower) {
-
+    areas = follower.heap().cache(MAX_CACHED_BYTES, (drawing, area) -> area.heapBytes());
     this.follower = follower;
   }
 
@@ -106,6 +101,14 @@ public final class NamedPlaces {
                                 .allMatch(each -> caller.ground().has(each.place)))
                 .map(place -> Batch.Item.named("places", place.publicId()))
                 .toList());
+  }
+
+  /** The most that {@code "*"} can stand for. */
+  CompletableFuture<Integer> count(Caller caller) {
+    OptionalInt known = caller.ground().knownCount(directory());
+    return known.isPresent()
+        ? CompletableFuture.completedFuture(known.getAsInt())
+        : overAll(caller, caller.ground()::count);
   }
 
   private <T> CompletableFuture<T> overAll(Caller caller, Function<PlaceDirectory, T> work) {
@@ -186,9 +189,7 @@ public final class NamedPlaces {
   }
 
   private Area area(Place place, ReferenceFrame frame) {
-    return areas
-        .asMap()
-        .computeIfAbsent(new Drawing(place.shape(), frame.rules()), key -> Area.of(frame, place));
+    return areas.get(new Drawing(place.shape(), frame.rules()), key -> Area.of(frame, place));
   }
 
   private Problem unknown(String name) {

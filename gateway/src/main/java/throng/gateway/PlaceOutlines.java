@@ -1,8 +1,9 @@
 package throng.gateway;
 
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import throng.gateway.memory.HeapAccount;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Place;
@@ -18,10 +19,14 @@ final class PlaceOutlines {
   private static final int BYTES_PER_AREA = 1300;
   private static final int BYTES_PER_VERTEX = 90;
 
-  private record Kept(String shape, Area area) {}
+  private record Kept(String shape, Area area, long bytes) {}
 
   private final Map<Integer, Kept> byId = new ConcurrentHashMap<>();
-  private final AtomicLong bytes = new AtomicLong();
+  private final HeapAccount.Share share;
+
+  PlaceOutlines(HeapAccount heap) {
+    share = heap.share(MAX_BYTES, this::shrink);
+  }
 
   Area of(Place place, ReferenceFrame frame) {
     Kept kept = byId.get(place.id());
@@ -29,18 +34,27 @@ final class PlaceOutlines {
     if (kept != null && kept.shape.equals(place.shape()) && kept.area.isIn(frame)) {
       return kept.area;
     }
-    if (kept != null && byId.remove(place.id(), kept)) {
-      bytes.addAndGet(-bytes(kept.area));
-    }
     Area area = Area.of(frame, place);
-    if (bytes.get() < MAX_BYTES
-        && byId.putIfAbsent(place.id(), new Kept(place.shape(), area)) == null) {
-      bytes.addAndGet(bytes(area));
-    }
+    keep(place, area);
     return area;
   }
 
-  private static long bytes(Area area) {
-    return BYTES_PER_AREA + (long) BYTES_PER_VERTEX * area.keptVertices();
+  private synchronized void keep(Place place, Area area) {
+    Kept old = byId.remove(place.id());
+    long held = share.bytes() - (old == null ? 0 : old.bytes);
+    long bytes = BYTES_PER_AREA + (long) BYTES_PER_VERTEX * area.keptVertices();
+    if (held + bytes <= share.room()) {
+      byId.put(place.id(), new Kept(place.shape(), area, bytes));
+      held += bytes;
+    }
+    share.set(held);
+  }
+
+  private synchronized void shrink(long most) {
+    long held = share.bytes();
+    for (Iterator<Kept> all = byId.values().iterator(); held > most; all.remove()) {
+      held -= all.next().bytes;
+    }
+    share.set(held);
   }
 }

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +21,7 @@ import throng.gateway.answer.Extras;
 import throng.gateway.answer.ItemAnswer;
 import throng.gateway.answer.PlaceEpoch;
 import throng.gateway.answer.ScaledAnswer;
+import throng.gateway.memory.LruCache;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Additions;
 import throng.gateway.question.Batch;
@@ -89,15 +88,12 @@ final class PlaceSweep {
   private final Loop loop;
   private final StorageReaders readers;
   private final Supplier<Scales> scales;
-  private final PlaceOutlines outlines = new PlaceOutlines();
-  private final Cache<Key, Block> blocks =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_BYTES)
-          .weigher((Key key, Block block) -> block.bytes)
-          .build();
+  private final PlaceOutlines outlines;
+  private final LruCache<Key, Block> blocks;
 
   PlaceSweep(Loop loop, StorageReaders readers, Supplier<Scales> scales) {
+    blocks = readers.heap().cache(MAX_BYTES, (key, block) -> block.bytes);
+    outlines = new PlaceOutlines(readers.heap());
     this.loop = loop;
     this.readers = readers;
     this.scales = scales;

@@ -7,8 +7,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Equivalence;
 import com.google.common.base.Strings;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import java.text.Normalizer;
 import java.time.Instant;
@@ -21,6 +19,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.answer.BatchWriter;
+import throng.gateway.memory.LruCache;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Cost;
@@ -69,14 +68,15 @@ public final class PlacesRoute implements RequestPipeline.Handler {
   private final ManifestFollower follower;
 
   /** The page asks in every epoch. */
-  private final Cache<Asking, Response> lists =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MemoryBudget.partOfMemory(32))
-          .weigher((Asking asking, Response list) -> BYTES_PER_PLACE + list.body().length)
-          .build();
+  private final LruCache<Asking, Response> lists;
 
   public PlacesRoute(ManifestFollower follower) {
+    lists =
+        follower
+            .heap()
+            .cache(
+                MemoryBudget.partOfMemory(32),
+                (asking, list) -> BYTES_PER_PLACE + list.body().length);
     this.follower = follower;
   }
 
@@ -95,7 +95,7 @@ public final class PlacesRoute implements RequestPipeline.Handler {
             caller.key().scope().limitsGround() ? caller.key().hash() : "",
             request.parameter("search"),
             limit(request.parameter("limit")));
-    lists.asMap().keySet().removeIf(old -> !old.places.equals(asking.places));
+    lists.removeIf(old -> !old.places.equals(asking.places));
     Response known = lists.getIfPresent(asking);
     if (known != null) {
       return completedFuture(known);
@@ -117,7 +117,11 @@ public final class PlacesRoute implements RequestPipeline.Handler {
               caller.charge(Cost.ofList(all.size(), shown.size()));
               boolean whole = asking.limit == null && asking.search == null;
               String end = whole ? "]}" : "],\"numberMatched\":" + matching.size() + "}";
-              return caller.readOn(() -> write(shown, frame, end));
+              // Each text, and then all of them as one.
+              return caller.spend(
+                  0,
+                  2 * request.memory().bytes(),
+                  worker -> worker.offLoop().compute(() -> write(shown, frame, end)));
             })
         .thenApply(
             list -> {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import throng.gateway.memory.HeapAccount;
 import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Where;
@@ -24,7 +25,8 @@ class AnswerCacheTest {
 
   private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
   private final ReferenceFrame frame = new ReferenceFrame(cluster.world.parameters());
-  private final AnswerCache cache = new AnswerCache(new SlidingCounts(), ROOM);
+  private final AnswerCache cache =
+      new AnswerCache(new SlidingCounts(), new HeapAccount(Runnable::run, Long.MAX_VALUE), ROOM);
 
   @Test
   void aKeysQuestionsAboutOneAreaShareItAndAreChargedForItOnce() {

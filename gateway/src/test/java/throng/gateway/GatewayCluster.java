@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.gateway.memory.HeapAccount;
 import throng.gateway.service.GatewayService;
 import throng.model.Bounds;
 import throng.model.Build;
@@ -58,6 +59,10 @@ public final class GatewayCluster {
   public final List<SimMachine<GatewayService>> gateways = new ArrayList<>();
   public final FakePublisher publisher;
   public final Map<String, Credentials> credentials = new HashMap<>();
+
+  /** The limit of the account of a gateway that starts from now on. */
+  public long heapBytes = HeapAccount.DEFAULT_LIMIT;
+
   private final Map<String, Routes> routes = new HashMap<>();
 
   /** A response, with its body parsed on demand. */
@@ -101,7 +106,8 @@ public final class GatewayCluster {
                 return GatewayService.start(
                     context,
                     credentials.computeIfAbsent(node.name(), name -> certify(name, Role.GATEWAY)),
-                    http);
+                    http,
+                    heapBytes);
               }));
     }
     publisher = new FakePublisher(world);

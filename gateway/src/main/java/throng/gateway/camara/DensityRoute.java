@@ -27,6 +27,7 @@ import throng.gateway.partner.Caller;
 import throng.gateway.partner.KeyGround;
 import throng.gateway.partner.ScopeCheck;
 import throng.gateway.question.Cost;
+import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
@@ -62,6 +63,9 @@ record DensityRoute(
   /** Cutting a polygon into cells. It is more than a light question, so it runs off the loop. */
   private static final double CUTTING_COST = 20;
 
+  /** How many cells a polygon has is known only once each has its area and its plan. */
+  private static final long MOST_BYTES = DensityQuestion.MAX_VALUES * Footprint.ofShape(10);
+
   /**
    * One cell in so many hours. A cell outside the service area, or that juts out of the key's, has
    * no plan.
@@ -75,7 +79,9 @@ record DensityRoute(
     return caller
         .read(request.body(), body -> DensityQuestion.read(body, version))
         .thenCompose(
-            question -> window(caller, question).thenCompose(w -> ask(caller, question, w)));
+            question ->
+                window(caller, question)
+                    .thenCompose(w -> caller.holding(MOST_BYTES, () -> ask(caller, question, w))));
   }
 
   /** Where the calendar refuses a period, the specification has a code for why. */

@@ -1,14 +1,13 @@
 package throng.gateway.flows;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.memory.HeapAccount;
+import throng.gateway.memory.LruCache;
 import throng.gateway.question.Problem;
 import throng.index.zones.TimeZones;
 import throng.model.Catalog;
@@ -30,12 +29,11 @@ public final class FlowCalendar {
 
   private record Level(Zoning zoning, FlowLevel level) {}
 
-  private final LoadingCache<Level, ZoneShapes> zones =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MemoryBudget.partOfMemory(16))
-          .weigher((Level level, ZoneShapes shapes) -> shapes.heapBytes())
-          .build(CacheLoader.from(key -> new ZoneShapes(key.zoning, key.level)));
+  private final LruCache<Level, ZoneShapes> zones;
+
+  public FlowCalendar(HeapAccount heap) {
+    zones = heap.cache(MemoryBudget.partOfMemory(16), (level, shapes) -> shapes.heapBytes());
+  }
 
   /** A level's periods that have any of the slots {@code [from, until)}. */
   List<Period> periods(
@@ -91,7 +89,8 @@ public final class FlowCalendar {
 
   private Layout layout(List<Place> places, FlowSettings settings, FlowLevel level) {
     return new Layout(
-        zones.getUnchecked(new Level(settings.zoning(), level)),
+        zones.get(
+            new Level(settings.zoning(), level), key -> new ZoneShapes(key.zoning, key.level)),
         places.stream().filter(place -> settings.places().contains(place.id())).toList());
   }
 }

@@ -2,8 +2,6 @@ package throng.gateway.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -15,6 +13,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.EpochSums;
 import throng.gateway.answer.PlaceVisitors;
+import throng.gateway.memory.LruCache;
 import throng.gateway.question.Window;
 import throng.gateway.read.ManifestFollower;
 import throng.index.area.Area;
@@ -49,7 +48,7 @@ public final class SumCache {
   }
 
   private final ManifestFollower follower;
-  private final Cache<Key, Kept> cache;
+  private final LruCache<Key, Kept> cache;
 
   private final boolean keepsHours;
 
@@ -70,12 +69,7 @@ public final class SumCache {
   public SumCache(ManifestFollower follower) {
     keepsHours = true;
     this.follower = follower;
-    cache =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(MAX_BYTES)
-            .weigher((Key key, Kept kept) -> kept.heapBytes())
-            .build();
+    cache = follower.heap().cache(MAX_BYTES, (key, kept) -> kept.heapBytes());
   }
 
   /** A named place's own counts. */

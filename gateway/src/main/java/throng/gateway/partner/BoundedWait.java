@@ -51,6 +51,11 @@ final class BoundedWait {
 
   /** As {@link FairQueue#run}, or throws a {@link Problem}. */
   <T> CompletableFuture<T> run(String key, Supplier<CompletableFuture<T>> job) {
+    return run(key, 1, job);
+  }
+
+  /** The same for a job that takes several lanes. */
+  <T> CompletableFuture<T> run(String key, long lanes, Supplier<CompletableFuture<T>> job) {
     Pace pace = paces.computeIfAbsent(key, absent -> new Pace());
     long now = millis.getAsLong();
     long measured = now - pace.sinceMillis;
@@ -67,6 +72,7 @@ final class BoundedWait {
     }
     return queue.run(
         key,
+        lanes,
         () -> {
           if (millis.getAsLong() - now > MAX_WAIT_MILLIS) {
             throw overloaded();

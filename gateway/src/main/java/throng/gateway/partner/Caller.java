@@ -82,6 +82,23 @@ public final class Caller {
     return result;
   }
 
+  /**
+   * Does all the work of a question in its turn, once the bytes that it holds between its steps are
+   * reserved, or throws a {@link Problem}. The work must not itself call this.
+   */
+  public <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> work) {
+    return bytes <= Footprint.OF_ANY_REQUEST
+        ? work.get()
+        : partners.scheduler().runWhole(key.hash(), bytes, work);
+  }
+
+  /** Joins, off the loop and in its turn, texts of so many bytes that have been charged for. */
+  public <T> CompletableFuture<T> join(long bytes, Supplier<T> work) {
+    return bytes <= Footprint.OF_ANY_REQUEST
+        ? CompletableFuture.completedFuture(work).thenApply(Supplier::get)
+        : spend(0, bytes, worker -> worker.offLoop().compute(work));
+  }
+
   /** How many places or areas it asks the same of. */
   public int items() {
     return items;

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Decimals;
+import throng.gateway.memory.LruCache;
 import throng.gateway.question.KeyClock;
 import throng.gateway.question.Problem;
 import throng.gateway.read.ManifestFollower;
@@ -38,8 +39,8 @@ public final class Partners {
     final KeyGround ground;
     int inFlight;
 
-    Usage(PartnerKey key) {
-      ground = new KeyGround(key.scope());
+    Usage(KeyGround ground) {
+      this.ground = ground;
     }
   }
 
@@ -47,6 +48,7 @@ public final class Partners {
   private final ManifestFollower follower;
   private final WindowResolver resolver;
   private final QuestionScheduler scheduler;
+  private final LruCache<KeyGround.Covered, Boolean> coveredShapes;
   private final FairQueue events = new FairQueue(128, 32);
   private final Map<String, Usage> usage = new HashMap<>();
   private final Map<String, PartnerKey> byHash = new HashMap<>();
@@ -59,7 +61,8 @@ public final class Partners {
     this.resolver = resolver;
     this.loop = loop;
     this.follower = follower;
-    scheduler = new QuestionScheduler(loop);
+    coveredShapes = KeyGround.newCache(follower.heap());
+    scheduler = new QuestionScheduler(loop, follower.heap());
   }
 
   /** The key in an {@code Authorization} header; throws a {@link Problem} unless it is valid. */
@@ -237,7 +240,8 @@ public final class Partners {
   }
 
   private Usage usageOf(PartnerKey key) {
-    return usage.computeIfAbsent(key.hash(), hash -> new Usage(key));
+    return usage.computeIfAbsent(
+        key.hash(), hash -> new Usage(new KeyGround(key.scope(), coveredShapes)));
   }
 
   private Map<String, PartnerKey> currentKeys() {

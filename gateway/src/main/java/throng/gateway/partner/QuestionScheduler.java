@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import throng.gateway.memory.HeapAccount;
 import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionWorker;
@@ -40,6 +41,9 @@ public final class QuestionScheduler {
   /** For all questions that are being worked out. One key may use half. */
   private static final long MAX_WORKING_BYTES = MemoryBudget.partOfMemory(4);
 
+  /** For what questions hold between their steps, such as a board's items. One key may use half. */
+  private static final long MAX_WHOLE_BYTES = MemoryBudget.partOfMemory(4);
+
   /** For the shapes of all requests under way. One key may use a quarter. */
   private static final long MAX_SHAPE_BYTES = MemoryBudget.partOfMemory(16);
 
@@ -56,10 +60,12 @@ public final class QuestionScheduler {
   }
 
   private final Loop loop;
+  private final HeapAccount heap;
 
   /** Fewer than the loop has, so that fetching a new epoch never waits for a question. */
   private final FairQueue threads;
 
+  private final BoundedWait wholes;
   private final BoundedWait heavy;
   private final FairQueue memory = new FairQueue(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
 
@@ -68,7 +74,10 @@ public final class QuestionScheduler {
   private final BoundedWait repeats;
   private final FairQueue shapes = new FairQueue(MAX_SHAPE_BYTES, MAX_SHAPE_BYTES / 4);
 
-  QuestionScheduler(Loop loop) {
+  QuestionScheduler(Loop loop, HeapAccount heap) {
+    this.heap = heap;
+    wholes =
+        new BoundedWait(loop::runningMillis, new FairQueue(MAX_WHOLE_BYTES, MAX_WHOLE_BYTES / 2));
     this.loop = loop;
     threads = new FairQueue(loop.workers() - 2, threadsPerKey(loop));
     repeats = new BoundedWait(loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, 1));
@@ -118,9 +127,39 @@ public final class QuestionScheduler {
             bytes,
             () -> {
               started.complete(null);
-              return job.get();
+              return pinning(bytes, job);
             });
     return started.thenApply(now -> result);
+  }
+
+  /**
+   * Starts a question of many steps once there is room for the bytes that it holds throughout, or
+   * throws a {@link Problem}. Its steps have a room of their own, so they never wait for it.
+   */
+  <T> CompletableFuture<T> runWhole(String key, long bytes, Supplier<CompletableFuture<T>> job) {
+    return wholes.run(
+        key,
+        bytes,
+        () -> {
+          if (!heap.canPin(bytes)) {
+            throw Problem.unavailable(
+                "this gateway lacks the %d MB of memory that this question needs; ask for less at a time"
+                    .formatted(bytes / 1_000_000 + 1));
+          }
+          return pinning(bytes, job);
+        });
+  }
+
+  private <T> CompletableFuture<T> step(
+      String key, long bytes, Supplier<CompletableFuture<T>> job) {
+    return memory.run(key, bytes, () -> pinning(bytes, job));
+  }
+
+  private <T> CompletableFuture<T> pinning(long bytes, Supplier<CompletableFuture<T>> job) {
+    heap.pin(bytes);
+    return CompletableFuture.completedFuture(job)
+        .thenCompose(Supplier::get)
+        .whenComplete((value, failure) -> heap.unpin(bytes));
   }
 
   /** As {@link #run}, for one of a request's many items. Those that are not light share a queue. */
@@ -131,7 +170,7 @@ public final class QuestionScheduler {
       long bytes,
       Function<QuestionWorker, CompletableFuture<T>> work) {
     return cost <= MAX_LIGHT_COST
-        ? memory.run(key, bytes, () -> work.apply(grouped(key)))
+        ? step(key, bytes, () -> work.apply(grouped(key)))
         : dear.run(key, () -> run(key, cost, bytes, work));
   }
 
@@ -140,17 +179,16 @@ public final class QuestionScheduler {
     QuestionWorker offloaded = offloaded(key);
     if (cost <= MAX_LIGHT_COST) {
       boolean behind = reading.waiting(key) + repeats.waiting(key) >= GROUP;
-      return memory.run(
-          key, bytes, () -> work.apply(behind ? grouped(key) : new Inline(offloaded)));
+      return step(key, bytes, () -> work.apply(behind ? grouped(key) : new Inline(offloaded)));
     }
     if (cost < MIN_HEAVY_COST) {
-      return memory.run(key, bytes, () -> work.apply(offloaded));
+      return step(key, bytes, () -> work.apply(offloaded));
     }
     if (heavy.waiting(key) >= MAX_HEAVY_WAITING_PER_KEY) {
       throw Problem.overLimit(
           "this key already has " + MAX_HEAVY_WAITING_PER_KEY + " heavy questions waiting", 1);
     }
-    return heavy.run(key, () -> memory.run(key, bytes, () -> work.apply(offloaded)));
+    return heavy.run(key, () -> step(key, bytes, () -> work.apply(offloaded)));
   }
 
   private QuestionWorker grouped(String key) {

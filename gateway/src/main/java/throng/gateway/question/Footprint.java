@@ -4,6 +4,17 @@ import throng.net.MemoryBudget.Reservation;
 
 /** About how many bytes of the heap a question holds. Like its {@link Cost}, it is known first. */
 public final class Footprint {
+  /** A question that waits for its turn, without its shape, which is charged once it is known. */
+  public static final int OF_ANY_REQUEST = 24 << 10;
+
+  /** A listed item: its name, its path and its place in the list. */
+  private static final int BYTES_PER_LISTED_ITEM = 160;
+
+  /** An item that is under way, with its place in each list and a share of a swept answer. */
+  private static final int BYTES_PER_ITEM = 500;
+
+  private static final int BYTES_PER_ANSWER = 700;
+
   /** A point of a series as sums, as an object and as text. */
   private static final int BYTES_PER_POINT = 600;
 
@@ -77,6 +88,21 @@ public final class Footprint {
   /** A request that keeps its head, and its body both as it came and as a tree. */
   public static long ofKept(byte[] body) {
     return BYTES_PER_HEAD + (long) BYTES_PER_KEPT_BYTE * body.length;
+  }
+
+  /** The same once the body has been read. A list of short ids comes to far more than its text. */
+  public static long ofKept(byte[] body, Batch batch) {
+    int items = batch.listed() == null ? 0 : batch.listed().size();
+    return Math.max(ofKept(body), body.length + (long) BYTES_PER_LISTED_ITEM * items);
+  }
+
+  /**
+   * So many places or areas, from when they are listed until all are written, without their texts.
+   *
+   * @param withAnswers whether each has an answer of its own, which is kept until then
+   */
+  public static long ofItems(int items, boolean withAnswers) {
+    return (long) items * (BYTES_PER_ITEM + (withAnswers ? BYTES_PER_ANSWER : 0));
   }
 
   /** Holds so many bytes of a key's share from now on, or throws a {@link Problem}. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.memory.HeapAccount;
 import throng.gateway.question.Problem;
 import throng.model.Catalog;
 import throng.model.Epochs;
@@ -22,7 +23,11 @@ import throng.protocol.sheets.SheetLibrary;
 public final class CatalogPlaces {
   private static final long POLL_MILLIS = 500;
 
+  /** A place and its entries in the directory, without its texts. */
+  private static final int BYTES_PER_PLACE = 500;
+
   private final Loop loop;
+  private final HeapAccount heap;
   private final Epochs epochs;
   private final SheetLibrary library;
   private final Supplier<Catalog> newest;
@@ -36,10 +41,13 @@ public final class CatalogPlaces {
   private @Nullable Catalog compared;
 
   private long sameThrough;
+  private long pinnedBytes;
   private boolean loading;
   private String problem = "it is reading the named places";
 
-  CatalogPlaces(NodeContext context, Supplier<Catalog> newest, LongSupplier newestEpoch) {
+  CatalogPlaces(
+      NodeContext context, HeapAccount heap, Supplier<Catalog> newest, LongSupplier newestEpoch) {
+    this.heap = heap;
     loop = context.loop();
     epochs = context.settings().parameters().epochs();
     library = new SheetLibrary(loop, context.network(), null, Role.STORAGE);
@@ -86,7 +94,7 @@ public final class CatalogPlaces {
       return true;
     }
     if (catalog.sheets().isEmpty()) {
-      directory = new PlaceDirectory(catalog.places());
+      keep(new PlaceDirectory(catalog.places()));
       loaded = catalog;
       return true;
     }
@@ -101,7 +109,7 @@ public final class CatalogPlaces {
     loop.when(
         library.places(catalog).thenCompose(all -> loop.offload(() -> new PlaceDirectory(all))),
         made -> {
-          directory = made;
+          keep(made);
           loaded = catalog;
           compared = null;
           again();
@@ -110,6 +118,16 @@ public final class CatalogPlaces {
           problem = String.valueOf(failure.getMessage());
           loop.schedule(POLL_MILLIS, this::again);
         });
+  }
+
+  private void keep(PlaceDirectory made) {
+    directory = made;
+    heap.unpin(pinnedBytes);
+    pinnedBytes =
+        made.all().stream()
+            .mapToLong(place -> BYTES_PER_PLACE + place.shape().length() + place.name().length())
+            .sum();
+    heap.pin(pinnedBytes);
   }
 
   private void again() {

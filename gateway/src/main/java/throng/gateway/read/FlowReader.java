@@ -2,8 +2,6 @@ package throng.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import throng.gateway.memory.LruCache;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.FlowSlot.Carrier;
@@ -52,22 +51,17 @@ public final class FlowReader {
   private final ManifestFollower follower;
   private final SummaryCache summaries;
   private final Epochs epochs;
-  private final Cache<BlockId, byte[]> blocks =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_BLOCK_BYTES)
-          .weigher((BlockId id, byte[] bytes) -> BYTES_PER_ENTRY + bytes.length)
-          .build();
-  private final Cache<Long, List<FlowSlot>> finishedSpans =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_SLOT_BYTES)
-          .weigher(
-              (Long span, List<FlowSlot> slots) ->
-                  slots.stream().mapToInt(FlowSlot::heapBytes).sum())
-          .build();
+  private final LruCache<BlockId, byte[]> blocks;
+  private final LruCache<Long, List<FlowSlot>> finishedSpans;
 
   public FlowReader(Network network, StorageReaders readers) {
+    blocks = readers.heap().cache(MAX_BLOCK_BYTES, (id, bytes) -> BYTES_PER_ENTRY + bytes.length);
+    finishedSpans =
+        readers
+            .heap()
+            .cache(
+                MAX_SLOT_BYTES,
+                (span, slots) -> slots.stream().mapToInt(FlowSlot::heapBytes).sum());
     this.network = network;
     follower = readers.follower();
     summaries = readers.summaries();

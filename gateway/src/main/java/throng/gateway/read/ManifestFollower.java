@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import throng.gateway.memory.HeapAccount;
 import throng.gateway.question.Problem;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.ReferenceFrames;
@@ -56,6 +57,7 @@ public final class ManifestFollower {
   private final List<Runnable> caches = new ArrayList<>();
   private final ReferenceFrames frames;
   private final CatalogChooser catalogs;
+  private final HeapAccount heap;
   private final CatalogPlaces places;
   private volatile ReferenceFrame frame;
   private Lineage lineage;
@@ -77,7 +79,7 @@ public final class ManifestFollower {
   private ReplicaReader replicas;
   private StoredRange range = StoredRange.EMPTY;
 
-  ManifestFollower(NodeContext context) {
+  ManifestFollower(NodeContext context, long heapBytes) {
     this.context = context;
     catalog = context.settings().catalog();
     frames = new ReferenceFrames(context.settings().parameters());
@@ -89,7 +91,8 @@ public final class ManifestFollower {
     replicas = replicasOf(catalog);
     lineage = new Lineage(replicas.placement());
     propagation = new ManifestPropagation(context.loop());
-    places = new CatalogPlaces(context, this::catalog, () -> range.newest());
+    heap = new HeapAccount(context.loop(), heapBytes);
+    places = new CatalogPlaces(context, heap, this::catalog, () -> range.newest());
     places.refresh();
     majority = new MajorityWatcher(context, this::seenFrom, this::take);
     majority.follow(catalog.nodes(Role.STORAGE));
@@ -103,6 +106,11 @@ public final class ManifestFollower {
   /** Has a cache emptied whenever the history changes. */
   void onNewHistory(Runnable clear) {
     caches.add(clear);
+  }
+
+  /** The account of all that is kept of what it follows. */
+  public HeapAccount heap() {
+    return heap;
   }
 
   public CatalogPlaces places() {

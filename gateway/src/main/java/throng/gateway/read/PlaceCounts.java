@@ -1,11 +1,10 @@
 package throng.gateway.read;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import throng.gateway.memory.LruCache;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.PlaceCount;
@@ -32,13 +31,10 @@ public final class PlaceCounts {
   private final Network network;
   private final Epochs epochs;
   private final ManifestFollower follower;
-  private final Cache<Key, PlaceCount> cache =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MAX_CACHED_BYTES / BYTES_PER_ENTRY)
-          .build();
+  private final LruCache<Key, PlaceCount> cache;
 
   PlaceCounts(Network network, Epochs epochs, ManifestFollower follower) {
+    cache = follower.heap().cache(MAX_CACHED_BYTES, (key, count) -> BYTES_PER_ENTRY);
     this.network = network;
     this.epochs = epochs;
     this.follower = follower;

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import throng.gateway.memory.LruCache;
 import throng.index.history.PlaceColumn;
 import throng.model.Place;
 import throng.model.PlaceBlock;
@@ -62,18 +63,14 @@ public final class PlaceReader {
   private final SummaryCache summaries;
   private final RecentPlaces recent;
   private final Placement spans;
-  private final Cache<Key, Known> cache =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_CACHED_BYTES)
-          .weigher((Key key, Known known) -> known.heapBytes())
-          .build();
+  private final LruCache<Key, Known> cache;
   private final Cache<Run, PlaceHour> emptyHours =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_EMPTY_HOURS).build();
   private long fetched;
 
   PlaceReader(
       Network network, ManifestFollower follower, SummaryCache summaries, RecentPlaces recent) {
+    cache = follower.heap().cache(MAX_CACHED_BYTES, (key, known) -> known.heapBytes());
     fetcher = new ColumnFetcher(network, follower);
     this.follower = follower;
     this.summaries = summaries;
@@ -218,9 +215,7 @@ public final class PlaceReader {
                     (span, hour) -> {
                       Known known = new Known(hour.slice(), columns.get(span));
                       if (missing.size() <= MAX_KEPT_AT_ONCE) {
-                        cache
-                            .asMap()
-                            .merge(new Key(hours.place().id(), span), known, Known::fuller);
+                        cache.merge(new Key(hours.place().id(), span), known, Known::fuller);
                       }
                       hours.add(hour.with(known.columns));
                     }));

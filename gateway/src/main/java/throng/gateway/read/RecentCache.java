@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import throng.gateway.memory.HeapAccount;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
@@ -53,6 +54,7 @@ final class RecentCache {
   private final SnapshotCache snapshots;
   private final NewestEpoch newestEpoch;
   private final ResidentPartitions residents;
+  private final HeapAccount.Share share;
   private final NavigableMap<Long, CachedSpan> spans = new TreeMap<>();
 
   final SlidingCounts sliding = new SlidingCounts();
@@ -74,6 +76,7 @@ final class RecentCache {
     this.snapshots = snapshots;
     this.newestEpoch = newestEpoch;
     residents = new ResidentPartitions(maxBytes, MAX_UNWEIGHED);
+    share = follower.heap().share(maxBytes, this::shrink);
     follower.onManifest(manifest -> advance(manifest.previous()));
     follower.onNewHistory(spans::clear);
   }
@@ -151,6 +154,7 @@ final class RecentCache {
       spans.clear();
     }
     weigh(residents.list().stream().filter(partition -> bytes(partition) > 0).toList());
+    residents.limit(share.room());
     residents.tick();
     dropStrangers();
     long newest = follower.range().newest();
@@ -252,8 +256,14 @@ final class RecentCache {
     dropStrangers();
   }
 
+  private void shrink(long most) {
+    residents.limit(most);
+    dropStrangers();
+  }
+
   private void dropStrangers() {
     spans.values().forEach(span -> span.retain(residents::contains));
+    share.set(residents.bytes());
   }
 
   private long bytes(int partition) {

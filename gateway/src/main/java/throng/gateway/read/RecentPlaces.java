@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import throng.gateway.memory.HeapAccount;
 import throng.index.history.PlaceColumn;
 import throng.index.history.PlaceColumns;
 import throng.model.BlockId;
@@ -58,6 +60,7 @@ final class RecentPlaces {
   private final Loop loop;
   private final ManifestFollower follower;
   private final SnapshotCache snapshots;
+  private final HeapAccount.Share share;
   private final Map<Key, Held> held = new HashMap<>();
 
   RecentPlaces(Loop loop, ManifestFollower follower, SnapshotCache snapshots) {
@@ -66,6 +69,7 @@ final class RecentPlaces {
     this.snapshots = snapshots;
     follower.onManifest(this::advance);
     follower.onNewHistory(held::clear);
+    share = follower.heap().share(MAX_BYTES, this::shrink);
   }
 
   /**
@@ -84,7 +88,7 @@ final class RecentPlaces {
     if (missing.isEmpty()) {
       return Optional.of(hour.columns.column(place));
     }
-    if (++hour.misses >= MISSES_TO_START && !hour.fetching && bytes() < MAX_BYTES) {
+    if (++hour.misses >= MISSES_TO_START && !hour.fetching && share.bytes() < share.room()) {
       keep(key, hour, missing.epochs(), snapshots.blocks(List.of(missing), TIMEOUTS));
     }
     return Optional.empty();
@@ -105,6 +109,7 @@ final class RecentPlaces {
 
   private void advance(Manifest manifest) {
     held.keySet().removeIf(key -> !isRecent(key.span));
+    share.set(bytes());
     long epoch = manifest.epoch();
     Placement spans = follower.replicas().placement();
     for (int partition : manifest.blocks().keySet()) {
@@ -117,7 +122,7 @@ final class RecentPlaces {
           && !hour.fetching
           && hour.columns.end() == manifest.previous() + 1
           && !follower.isDeclaredGap(epoch)
-          && bytes() < MAX_BYTES) {
+          && share.bytes() < share.room()) {
         BitSet one = new BitSet();
         one.set((int) (epoch - spans.firstEpoch(key.span)));
         hour.followed = epoch;
@@ -137,6 +142,7 @@ final class RecentPlaces {
         bytes -> {
           hour.epochs.or(epochs);
           hour.bytes = bytes;
+          share.set(bytes());
           hour.fetching = false;
           ended.complete(null);
         },
@@ -154,6 +160,14 @@ final class RecentPlaces {
         .sorted(Map.Entry.comparingByKey())
         .forEachOrdered(block -> columns.add(PlaceBlock.decode(block.getValue())));
     return columns.heapBytes();
+  }
+
+  private void shrink(long most) {
+    long left = bytes();
+    for (Iterator<Held> all = held.values().iterator(); left > most; all.remove()) {
+      left -= all.next().bytes;
+    }
+    share.set(left);
   }
 
   private long bytes() {

@@ -23,7 +23,6 @@ final class ResidentPartitions {
   /** A newcomer must be asked about this many times as much as the partition that it replaces. */
   private static final double LOYALTY = 2;
 
-  private final long maxBytes;
   private final int maxUnweighed;
   private final double[] questions = new double[Partitions.CELLS_END];
 
@@ -31,6 +30,7 @@ final class ResidentPartitions {
   private final long[] bytes = new long[Partitions.CELLS_END];
 
   private final NavigableSet<Integer> resident = new TreeSet<>();
+  private long maxBytes;
   private long residentBytes;
   private int unweighed;
 
@@ -64,9 +64,20 @@ final class ResidentPartitions {
     if (wasResident) {
       add(partition);
     }
+    limit(maxBytes);
+  }
+
+  /** Keeps to other bytes from now on. */
+  void limit(long most) {
+    maxBytes = most;
     if (residentBytes > maxBytes) {
       choose(resident);
     }
+  }
+
+  /** What the residents took when they were last weighed. */
+  long bytes() {
+    return residentBytes;
   }
 
   /** Chooses the residents anew. Call it once an epoch. */

@@ -19,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.Segment;
+import throng.net.MemoryBudget;
 
 /**
  * A bounded folder of segments, from which the one that was used longest ago goes first. Nothing is
@@ -35,7 +36,7 @@ final class SegmentFiles {
   /** The audit log, and perhaps other nodes, need the same disk. */
   private static final int FREE_BYTES_PER_BYTE = 4;
 
-  private static final long MAX_DECODED_BYTES = 32 << 20;
+  private static final long MAX_DECODED_BYTES = MemoryBudget.partOfMemory(32);
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
   record SegmentId(long span, int partition) {}

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import throng.gateway.memory.LruCache;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.index.prediction.ObjectBuckets;
@@ -57,7 +58,7 @@ public final class SnapshotCache {
   private final ManifestFollower follower;
   private final SummaryCache summaries;
   private final ResidentPartitions residents;
-  private final Cache<Key, Indexed> indexed;
+  private final LruCache<Key, Indexed> indexed;
   private final Cache<Long, CompletableFuture<Optional<EpochSnapshot>>> epochs;
   private final Map<Key, CompletableFuture<Indexed>> arriving = new HashMap<>();
 
@@ -68,21 +69,13 @@ public final class SnapshotCache {
     this.summaries = summaries;
     residents = new ResidentPartitions(residentBytes, BATCH);
     indexed =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(EPOCHS_CACHED * residentBytes)
-            .weigher((Key key, Indexed block) -> block.heapBytes())
-            .build();
+        follower.heap().cache(EPOCHS_CACHED * residentBytes, (key, block) -> block.heapBytes());
     epochs =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_EPOCHS)
             .<Long, CompletableFuture<Optional<EpochSnapshot>>>removalListener(
-                gone ->
-                    indexed
-                        .asMap()
-                        .keySet()
-                        .removeIf(key -> key.epoch == requireNonNull(gone.getKey())))
+                gone -> indexed.removeIf(key -> key.epoch == requireNonNull(gone.getKey())))
             .build();
     follower.onManifest(manifest -> residents.tick());
     follower.onNewHistory(
@@ -149,7 +142,7 @@ public final class SnapshotCache {
 
   /** About how much of the heap it takes. */
   public long heapBytes() {
-    return indexed.asMap().values().stream().mapToLong(Indexed::heapBytes).sum();
+    return indexed.values().stream().mapToLong(Indexed::heapBytes).sum();
   }
 
   /** A partition's encoded block in one published epoch, if it has one. */

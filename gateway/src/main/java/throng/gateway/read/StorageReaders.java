@@ -1,6 +1,7 @@
 package throng.gateway.read;
 
 import java.util.function.Supplier;
+import throng.gateway.memory.HeapAccount;
 import throng.net.node.NodeContext;
 
 /** A gateway's ways of reading storage. Use them on the loop. */
@@ -21,11 +22,21 @@ public record StorageReaders(
 
   /** Starts following storage. */
   public static StorageReaders open(NodeContext context) {
-    return open(context, RecentCache.MAX_BYTES, SnapshotCache.RESIDENT_BYTES);
+    return open(context, HeapAccount.DEFAULT_LIMIT);
+  }
+
+  /** The same, with another limit for its {@link HeapAccount}. */
+  public static StorageReaders open(NodeContext context, long heapBytes) {
+    return open(context, heapBytes, RecentCache.MAX_BYTES, SnapshotCache.RESIDENT_BYTES);
   }
 
   static StorageReaders open(NodeContext context, long historyBytes, long epochBytes) {
-    ManifestFollower follower = new ManifestFollower(context);
+    return open(context, HeapAccount.DEFAULT_LIMIT, historyBytes, epochBytes);
+  }
+
+  private static StorageReaders open(
+      NodeContext context, long heapBytes, long historyBytes, long epochBytes) {
+    ManifestFollower follower = new ManifestFollower(context, heapBytes);
     SummaryCache summaries = new SummaryCache(context.network(), follower);
     SnapshotCache snapshots = new SnapshotCache(context, follower, summaries, epochBytes);
     NewestEpoch newest = new NewestEpoch(context.loop(), follower);
@@ -64,5 +75,9 @@ public record StorageReaders(
         new PredictionReader(context.network(), follower, snapshots),
         new PhoneTotals(follower, past),
         ExcludedShares.following(follower));
+  }
+
+  public HeapAccount heap() {
+    return follower.heap();
   }
 }

@@ -3,8 +3,6 @@ package throng.gateway.read;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -21,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import throng.gateway.memory.LruCache;
 import throng.gateway.question.QuestionWorker;
 import throng.net.rpc.Network;
 import throng.protocol.PackedSummaries;
@@ -48,20 +47,12 @@ public final class StoredHours {
   private final Network network;
   private final ManifestFollower follower;
   private final Map<Long, CompletableFuture<Map<Long, StoredHour>>> arriving = new HashMap<>();
-  private final Cache<Long, StoredHour> hours =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_HOUR_BYTES)
-          .weigher((Long span, StoredHour hour) -> hour.heapBytes())
-          .build();
-  private final Cache<Long, PackedSummaries> packed =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_PACKED_BYTES)
-          .weigher((Long span, PackedSummaries summaries) -> summaries.size())
-          .build();
+  private final LruCache<Long, StoredHour> hours;
+  private final LruCache<Long, PackedSummaries> packed;
 
   StoredHours(Network network, ManifestFollower follower) {
+    hours = follower.heap().cache(MAX_HOUR_BYTES, (span, hour) -> hour.heapBytes());
+    packed = follower.heap().cache(MAX_PACKED_BYTES, (span, summaries) -> summaries.size());
     this.network = network;
     this.follower = follower;
     follower.onNewHistory(

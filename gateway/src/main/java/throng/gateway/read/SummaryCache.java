@@ -1,7 +1,5 @@
 package throng.gateway.read;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -11,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.memory.LruCache;
 import throng.model.Manifest;
 import throng.model.Placement;
 import throng.net.rpc.Network;
@@ -53,18 +52,16 @@ public final class SummaryCache {
   private final Network network;
   private final ManifestFollower follower;
   private final Placement spans;
-  private final Cache<Long, Known> cache;
+  private final LruCache<Long, Known> cache;
 
   SummaryCache(Network network, ManifestFollower follower) {
     this.network = network;
     this.follower = follower;
     spans = follower.replicas().placement();
     cache =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(MAX_CACHED_BYTES)
-            .weigher((Long span, Known known) -> known.heapBytes((int) spans.firstEpoch(1)))
-            .build();
+        follower
+            .heap()
+            .cache(MAX_CACHED_BYTES, (span, known) -> known.heapBytes((int) spans.firstEpoch(1)));
     follower.onManifest(this::append);
     follower.onNewHistory(cache::invalidateAll);
   }
@@ -162,7 +159,7 @@ public final class SummaryCache {
     Known known = new Known(end, call.thenApply(all -> List.copyOf(within(all, first, end))));
     cache.put(span, known);
     // Weighs it again, once there is something to weigh.
-    known.summaries.thenRun(() -> cache.asMap().replace(span, known, known));
+    known.summaries.thenRun(() -> cache.reweigh(span));
     return known;
   }
 

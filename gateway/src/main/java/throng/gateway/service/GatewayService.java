@@ -31,6 +31,7 @@ import throng.gateway.history.ServiceAreaSums;
 import throng.gateway.history.SumCache;
 import throng.gateway.map.BaseMapRoute;
 import throng.gateway.map.MapPage;
+import throng.gateway.memory.HeapAccount;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
 import throng.gateway.question.FlowQuestion;
@@ -61,12 +62,12 @@ public final class GatewayService implements Service {
   private final WarmUp warmUp;
   private final ServiceAreaSums serviceArea;
 
-  private GatewayService(NodeContext context, Credentials credentials, Routes http)
+  private GatewayService(NodeContext context, Credentials credentials, Routes http, long heapBytes)
       throws IOException {
     this.context = context;
     Parameters parameters = context.settings().parameters();
 
-    StorageReaders readers = StorageReaders.open(context);
+    StorageReaders readers = StorageReaders.open(context, heapBytes);
     follower = readers.follower();
     past = readers.past();
     partners = new Partners(context.loop(), follower, readers.resolver());
@@ -97,7 +98,7 @@ public final class GatewayService implements Service {
             completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller))));
     pipeline.on("GET", "/v1/places", new PlacesRoute(follower));
     FlowReader flows = new FlowReader(context.network(), readers);
-    FlowCalendar calendar = new FlowCalendar();
+    FlowCalendar calendar = new FlowCalendar(readers.heap());
     pipeline.onQuestion(
         "/v1/flows",
         new FlowRoute(readers, flows, calendar, countExecutor::scales, FlowQuestion::ofTrips));
@@ -148,7 +149,14 @@ public final class GatewayService implements Service {
    */
   public static GatewayService start(NodeContext context, Credentials credentials, Routes http)
       throws IOException {
-    return new GatewayService(context, credentials, http);
+    return start(context, credentials, http, HeapAccount.DEFAULT_LIMIT);
+  }
+
+  /** The same, with another limit for its {@link HeapAccount}. */
+  public static GatewayService start(
+      NodeContext context, Credentials credentials, Routes http, long heapBytes)
+      throws IOException {
+    return new GatewayService(context, credentials, http, heapBytes);
   }
 
   @Override
@@ -211,6 +219,11 @@ public final class GatewayService implements Service {
         .help("Hours of one named place's counts that were asked of storage.")
         .callback(counter -> counter.call((double) readers.places().fetchedHours()))
         .register(context.metrics());
+    gauge("cached_bytes", "What its caches hold.", readers.heap()::cached);
+    gauge(
+        "pinned_bytes",
+        "What its places and the questions under way hold.",
+        readers.heap()::pinned);
     gauge("requests_in_flight", "Partners' requests that are under way.", partners::inFlight);
     gauge("heavy_waiting", "Heavy questions that wait for their turn.", partners::waiting);
     gauge(

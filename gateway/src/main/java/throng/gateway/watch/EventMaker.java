@@ -44,6 +44,15 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
 
   CompletableFuture<WatchEvent> make(
       Caller caller, Subscription asked, long epoch, ClientStates before) {
+    return batches.holding(
+        caller,
+        asked.watch().batch(),
+        /* keepsAnswers= */ asked.watch().above() != null,
+        () -> workOut(caller, asked, epoch, before));
+  }
+
+  private CompletableFuture<WatchEvent> workOut(
+      Caller caller, Subscription asked, long epoch, ClientStates before) {
     Watch watch = asked.watch();
     WindowResolver resolver = readers.resolver();
     KeyScope scope = caller.key().scope();
@@ -165,7 +174,7 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
     Map<Boolean, List<Batch.Item>> byEnded =
         items.stream()
             .collect(partitioningBy(item -> alerts.containsKey(item) && alerts.get(item).ended()));
-    Reservation memory = asked.request().memory();
+    Reservation memory = asked.request().memory().another();
     // Any number of places may have ended, so each gets only its present count.
     Window present = readers.resolver().asOf(caller.key().scope(), When.NEWEST, window.newest());
     return batches
@@ -181,12 +190,13 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
             (current, ended) -> Stream.concat(current.stream(), ended.stream()).toList())
         .thenCompose(
             texts ->
-                caller.readOn(
-                    texts.size(),
+                caller.join(
+                    2 * memory.bytes(),
                     () ->
                         WatchEvent.text(
                             epochs.start(window.newest()),
-                            single ? texts.get(0) : writer.join(texts))));
+                            single ? texts.get(0) : writer.join(texts))))
+        .whenComplete((text, failure) -> memory.release());
   }
 
   /** A gateway keeps the earlier days of only so many, and would read more anew in each epoch. */

@@ -3,8 +3,6 @@ package throng.gateway.watch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import throng.gateway.BatchExecutor;
 import throng.gateway.RequestPipeline;
+import throng.gateway.memory.LruCache;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.Extent;
 import throng.gateway.question.KeyClock;
@@ -49,18 +48,14 @@ final class EventSource {
   private final RequestPipeline pipeline;
   private final RequestPipeline.Handler route;
   private final EventMaker maker;
-  private final Cache<Key, CompletableFuture<Made>> events =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_BYTES)
-          .weigher(EventSource::weigh)
-          .build();
+  private final LruCache<Key, CompletableFuture<Made>> events;
 
   EventSource(
       StorageReaders readers,
       RequestPipeline pipeline,
       RequestPipeline.Handler route,
       BatchExecutor batches) {
+    events = readers.heap().cache(MAX_BYTES, EventSource::weigh);
     this.route = route;
     this.readers = readers;
     this.pipeline = pipeline;
@@ -211,8 +206,7 @@ final class EventSource {
     CompletableFuture<Made> made = make.get();
     events.put(key, made);
     // Weighs it again, once there is something to weigh.
-    return made.whenComplete((event, failure) -> events.asMap().replace(key, made, made))
-        .thenApply(Made::event);
+    return made.whenComplete((event, failure) -> events.reweigh(key)).thenApply(Made::event);
   }
 
   private static int weigh(Key key, CompletableFuture<Made> made) {

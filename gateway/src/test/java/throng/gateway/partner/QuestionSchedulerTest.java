@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster;
+import throng.gateway.memory.HeapAccount;
 import throng.model.ClockSource;
 import throng.model.Role;
 import throng.net.loop.Loop;
@@ -16,7 +17,8 @@ import throng.testkit.World;
 class QuestionSchedulerTest {
   private final World world = new GatewayCluster(1, ClockSource.FEED).world;
   private final Loop loop = world.client("questions", Role.GATEWAY).loop();
-  private final QuestionScheduler scheduler = new QuestionScheduler(loop);
+  private final QuestionScheduler scheduler =
+      new QuestionScheduler(loop, new HeapAccount(loop, HeapAccount.DEFAULT_LIMIT));
   private final AtomicInteger parsed = new AtomicInteger();
   private final CompletableFuture<String> counted = new CompletableFuture<>();
 
