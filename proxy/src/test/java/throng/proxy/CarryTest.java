@@ -15,6 +15,7 @@ import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.model.Manifest;
 import throng.proxy.ProxyCluster.Sent;
+import throng.proxy.decisions.LedgerState;
 import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -37,6 +38,19 @@ class CarryTest {
     assertThat(weights(cluster)).containsExactly(500, 500, 500, 500, 100, 100);
     assertThat(incomplete(cluster)).containsExactly(true, true, true, false, false, false);
     StorageAudit.check(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 2000})
+  void aLongCarryOutlastsTheDecisionsThatTheLedgerKeeps(long epochMillis) {
+    int epochs = LedgerState.RECENT + 30;
+    ProxyCluster cluster = ProxyCluster.withCarry(epochs * epochMillis, epochs, Long.MAX_VALUE);
+    cluster.sendCrowd(cluster.feed("a"), 100, cluster.world.nowMillis());
+    cluster.world.runFor((LedgerState.RECENT + 10) * epochMillis);
+    cluster.proxies.get(0).restart();
+    cluster.world.runFor(40 * epochMillis);
+
+    assertThat(weights(cluster)).hasSize(epochs).containsOnly(100);
   }
 
   @Test

@@ -20,9 +20,9 @@ public final class FeedSilenceDetector {
   private FeedSilenceDetector() {}
 
   /**
-   * How long the run of empty epochs is that ends with the newest, as far back as the ledger keeps
-   * decisions. It is 0 under the feed clock, which stops with the feeds, and in a cluster that is
-   * younger than that and has yet to be fed.
+   * How long the run of empty epochs is that ends with the newest. It is 0 under the feed clock,
+   * which stops with the feeds, and in a cluster that has yet to be fed, until it is older than the
+   * decisions that the ledger keeps.
    */
   public static long millis(Parameters parameters, LedgerState now) {
     if (parameters.clock() == ClockSource.FEED || now.recent().isEmpty()) {

@@ -3,6 +3,7 @@ package throng.proxy.decisions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,7 +28,8 @@ import throng.proxy.sources.SourceMemory;
  *
  * @param catalog null until a leader has recorded it
  * @param last the newest manifest
- * @param recent the newest decisions, oldest first
+ * @param recent the newest decisions, oldest first. The last that had reports is always among them,
+ *     however old, since those may stand for a whole carry.
  * @param unpublished the releases that storage may not have yet, oldest first
  * @param recovered whether decisions after {@code last} may have been made, and lost in a disaster
  * @param expired the last {@link Expired} mark, which no later release falls below
@@ -127,11 +129,7 @@ public record LedgerState(
           && manifest.epoch() > lastEpoch()
           && (manifest.gap() || !recovered)
           && !isOvertaken(manifest, epochs)) {
-        List<Decision> kept =
-            recent.stream()
-                .skip(recent.size() < RECENT ? 0 : 1)
-                .map(Decision::withoutMemory)
-                .toList();
+        List<Decision> kept = withRoomForOne().stream().map(Decision::withoutMemory).toList();
         SourceMemory memory = release.decision().memory();
         return new LedgerState(
             catalog == null || memory == null ? catalog : memory.enterInto(catalog),
@@ -167,6 +165,16 @@ public record LedgerState(
       return new LedgerState(catalog, null, List.of(), List.of(), true);
     }
     return this;
+  }
+
+  private List<Decision> withRoomForOne() {
+    List<Decision> kept = new ArrayList<>(recent);
+    if (kept.size() >= RECENT) {
+      boolean lastFed =
+          kept.get(0).hadReports() && kept.stream().skip(1).noneMatch(Decision::hadReports);
+      kept.remove(lastFed ? 1 : 0);
+    }
+    return kept;
   }
 
   /** Whether a change that takes effect by a release's epoch was decided since it was drafted. */
