@@ -4,10 +4,8 @@ import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +41,6 @@ public final class Feed implements AutoCloseable {
   private final Epochs epochs;
   private final Loop loop;
   private final FeedIds ids;
-  private final List<OptOutList> lists = new CopyOnWriteArrayList<>();
   private final GuardedListener listener;
   private final FeedSession session;
   private final ReportFilter filter;
@@ -240,7 +237,7 @@ public final class Feed implements AutoCloseable {
     session.awaitConnected();
     OptOutList list = new OptOutList(file, ids::hash, notes, System::currentTimeMillis);
     list.watchUntil(session.finished());
-    lists.add(list);
+    session.proxies.optOuts.files.add(list);
     optOut(phone -> list.await().excludes(phone));
   }
 
@@ -450,7 +447,7 @@ public final class Feed implements AutoCloseable {
         abandon();
       }
       finish().join();
-      lists.forEach(OptOutList::tellMatches);
+      session.proxies.optOuts.files.forEach(OptOutList::tellMatches);
     } finally {
       if (endpoint != null) {
         endpoint.close();

@@ -195,7 +195,7 @@ final class FeedSession {
       return false;
     }
     long last = lastNotFuture();
-    return last != Epochs.NONE && epoch > last;
+    return last != Epochs.NONE && epoch > last && proxies.twoGaveTheTime();
   }
 
   /** The last epoch that may be no further ahead than the next, or {@link Epochs#NONE}. */
@@ -206,7 +206,9 @@ final class FeedSession {
 
   private boolean early(long epoch) {
     long now = feedClock ? View.NO_TIME : proxies.latestMillis();
-    return now != View.NO_TIME && epochs.startMillis(epoch) - now > EARLY_MILLIS;
+    return now != View.NO_TIME
+        && epochs.startMillis(epoch) - now > EARLY_MILLIS
+        && proxies.twoGaveTheTime();
   }
 
   private void start() {

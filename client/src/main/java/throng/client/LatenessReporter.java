@@ -1,5 +1,6 @@
 package throng.client;
 
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Lateness;
@@ -48,7 +49,7 @@ final class LatenessReporter {
       return;
     }
     proxies
-        .pick(Shards.of(feed))
+        .pick(Shards.of(feed), Set.of())
         .ifPresent(
             proxy -> {
               Lateness lateness = new Lateness(moved, refused.getAndSet(0));

@@ -76,7 +76,7 @@ final class Marks {
   void addAll(PendingParcel parcel, BitSet except) {
     Rows rows = parcel.rows();
     for (int row = 0; row < parcel.size(); row++) {
-      if (!except.get(row)) {
+      if (!except.get(row) && !parcel.listed.get(row)) {
         add(
             rows.phone(row),
             PartAccounts.NEVER,

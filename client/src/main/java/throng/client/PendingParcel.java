@@ -1,11 +1,15 @@
 package throng.client;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Label;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
+import throng.model.Node;
 
 /**
  * A parcel from its first row to its verdicts. The accumulator fills it, then hands it to the loop.
@@ -43,6 +47,9 @@ final class PendingParcel {
   /** Sends after which a proxy may hold it. While there are none, a refusal is final. */
   int exposures;
 
+  /** The proxies that have called it late or future. */
+  Set<Node> refusers = Set.of();
+
   /** Why it would be missing, should the ledger decide its epoch without it. */
   Verdict ifMissing = Verdict.UNAVAILABLE;
 
@@ -50,6 +57,9 @@ final class PendingParcel {
   boolean due;
 
   boolean answered;
+
+  /** The rows whose phones have opted out since it was packed. */
+  final BitSet listed = new BitSet(0);
 
   private Rows rows;
   private long[] tags;
@@ -104,6 +114,35 @@ final class PendingParcel {
 
   int part(int row) {
     return Rows.partOf(rows.time(row));
+  }
+
+  /** Adds to the {@link #listed} rows, and says whether any passed the test. */
+  boolean list(LongPredicate optedOut) {
+    boolean found = false;
+    for (int row = 0; row < size; row++) {
+      if (optedOut.test(rows.phone(row))) {
+        listed.set(row);
+        found = true;
+      }
+    }
+    return found;
+  }
+
+  /** One of the same epoch, with the rows that are not {@link #listed}. */
+  PendingParcel unlisted() {
+    PendingParcel rest =
+        new PendingParcel(epoch, shard, label, sentMillis, size - listed.cardinality());
+    rest.again = again;
+    for (int row = listed.nextClearBit(0); row < size; row = listed.nextClearBit(row + 1)) {
+      rest.add(
+          tags[row],
+          rows.phone(row),
+          rows.latitude(row),
+          rows.longitude(row),
+          word(row),
+          rows.time(row));
+    }
+    return rest;
   }
 
   Parcel parcel(long feed, boolean labelled) {

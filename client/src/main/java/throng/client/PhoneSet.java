@@ -6,8 +6,6 @@ import java.util.stream.IntStream;
 
 /** An immutable set of phones' hashes, at little over 9 bytes each. */
 public final class PhoneSet {
-  public static final PhoneSet EMPTY = new PhoneSet(List.of());
-
   private static final int MEAN_BUCKET = 16;
 
   /** In buckets by their high bits, which are evenly spread, and in order within each. */
@@ -58,6 +56,15 @@ public final class PhoneSet {
 
   public boolean contains(long phone) {
     return placeOf(phone) >= 0;
+  }
+
+  public static boolean anyContains(List<PhoneSet> sets, long phone) {
+    for (int set = 0; set < sets.size(); set++) {
+      if (sets.get(set).contains(phone)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A number under {@link #places} that is this phone's alone; negative if it is not here. */

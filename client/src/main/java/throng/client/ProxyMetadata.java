@@ -14,9 +14,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.FeedProtocol.Watch;
+import throng.client.wire.OptOutProtocol;
+import throng.client.wire.Screened;
 import throng.client.wire.Shards;
 import throng.model.Bounds;
 import throng.model.Build;
@@ -94,6 +97,8 @@ final class ProxyMetadata {
   private volatile long time = View.NO_TIME;
 
   private volatile long stalledWhenTimeHeard;
+  private String firstToGiveTime = "";
+  private volatile boolean twoGaveTheTime;
 
   /** By how much the wall clock's {@link #time} may be behind, since answers take time to come. */
   private volatile long doubtMillis;
@@ -233,15 +238,16 @@ final class ProxyMetadata {
     return now == View.NO_TIME ? now : now + doubtMillis;
   }
 
+  /** One proxy's time may be behind, so it makes no report future. Any thread may ask. */
+  boolean twoGaveTheTime() {
+    return twoGaveTheTime;
+  }
+
   private boolean stalledSince(long stalledMillis) {
     return loop.stalledMillis() - stalledMillis >= LEAP_MILLIS;
   }
 
   /** The best proxy for a shard, of those that answer. */
-  Optional<Node> pick(int shard) {
-    return pick(shard, Set.of());
-  }
-
   Optional<Node> pick(int shard, Set<Node> except) {
     return reached.isDone()
         ? shards.preference(shard).stream()
@@ -263,13 +269,19 @@ final class ProxyMetadata {
     link(proxy).avoidUntil = loop.runningMillis() + REDIAL_MILLIS;
   }
 
+  CompletableFuture<Screened> submit(Node proxy, Batch batch) {
+    return optOuts.heardOfList() && clusterVersion >= Build.VERSION_8
+        ? call(proxy, OptOutProtocol.SUBMIT, batch)
+        : call(proxy, FeedProtocol.SUBMIT, batch).thenApply(Screened::of);
+  }
+
   /** Makes a call that should be answered promptly. */
   <Q, R> CompletableFuture<R> call(Node proxy, RpcMethod<Q, R> method, Q request) {
     ProxyLink link = link(proxy);
     if (link.owed++ == 0) {
       link.quietSince = loop.runningMillis();
     }
-    int batch = method.equals(FeedProtocol.SUBMIT) ? 1 : 0;
+    int batch = request instanceof Batch ? 1 : 0;
     link.batches += batch;
     return network
         .call(proxy, method, request, CALL_MILLIS)
@@ -402,6 +414,8 @@ final class ProxyMetadata {
         doubtMillis = Math.max(0, (kept < reported ? limit : Math.min(kept, limit)) - next);
       }
       time = next;
+      firstToGiveTime = anew ? proxy.name() : firstToGiveTime;
+      twoGaveTheTime = !anew && (twoGaveTheTime || !proxy.name().equals(firstToGiveTime));
       stalledWhenTimeHeard = loop.stalledMillis();
       timeHeardAt = now;
     }

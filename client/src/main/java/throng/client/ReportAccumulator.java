@@ -261,7 +261,7 @@ final class ReportAccumulator {
     PendingParcel parcel = null;
     for (int row = 0; row < missed.size(); row++) {
       long timeMillis = epochs.startMillis(missed.epoch) + missed.time(row);
-      if (!carried(timeMillis, epoch)) {
+      if (missed.listed.get(row) || !carried(timeMillis, epoch)) {
         continue;
       }
       if (!parcels.admits(rows.phone(row), epoch)) {
@@ -281,6 +281,13 @@ final class ReportAccumulator {
       }
     }
     return result;
+  }
+
+  /** Takes a parcel that the loop has made of another's rows. */
+  synchronized void adopt(PendingParcel parcel) {
+    opened(parcel);
+    unreceipted += parcel.size();
+    unanswered += parcel.size();
   }
 
   /**

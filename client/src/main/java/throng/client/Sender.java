@@ -1,5 +1,8 @@
 package throng.client;
 
+import com.google.common.collect.Sets;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +16,7 @@ import throng.client.VerdictTracker.Account;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Receipt;
+import throng.client.wire.Screened;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.net.CallException;
@@ -81,14 +85,7 @@ final class Sender {
   void send(List<PendingParcel> parcels, long closed, long latest) {
     closedThrough = closed;
     latestEpoch = latest;
-    for (PendingParcel parcel : parcels) {
-      tracker.open(parcel);
-      parcel.seekingSince = loop.runningMillis();
-      if (parcel.epoch <= closedThrough) {
-        parcel.ifMissing = Verdict.LATE;
-      }
-      enqueue(parcel);
-    }
+    parcels.forEach(this::open);
     for (Flight flight : flights) {
       if (!flight.overtaken && !proxies.answers(flight.proxy)) {
         flight.overtaken = true;
@@ -137,6 +134,15 @@ final class Sender {
     return oldest;
   }
 
+  private void open(PendingParcel parcel) {
+    tracker.open(parcel);
+    parcel.seekingSince = loop.runningMillis();
+    if (parcel.epoch <= closedThrough) {
+      parcel.ifMissing = Verdict.LATE;
+    }
+    enqueue(parcel);
+  }
+
   private void seekAgain(PendingParcel parcel) {
     accumulator.setUnreceipted(parcel, true);
     parcel.seekingSince = loop.runningMillis();
@@ -161,7 +167,8 @@ final class Sender {
       long waited = now - Math.max(parcel.seekingSince, proxies.publishedAt());
       if (parcel.epoch <= closedThrough || waited > TIMEOUT_MILLIS) {
         stopSeeking(parcel);
-      } else if (latestEpoch == Epochs.NONE) {
+      } else if (latestEpoch == Epochs.NONE
+          || (parcel.epoch > latestEpoch && !proxies.twoGaveTheTime())) {
         enqueue(parcel);
       } else if (parcel.epoch > latestEpoch) {
         parcel.ifMissing = Verdict.FUTURE;
@@ -175,10 +182,11 @@ final class Sender {
   }
 
   private boolean board(PendingParcel parcel, Map<Node, Flight> filling) {
-    Optional<Node> first = proxies.pick(parcel.shard);
+    Optional<Node> first = proxies.pick(parcel.shard, parcel.refusers);
     boolean boarded = first.isPresent() && board(parcel, first.get(), filling);
     if (first.isPresent() && parcel.urgent) {
-      Optional<Node> second = proxies.pick(parcel.shard, Set.of(first.get()));
+      Optional<Node> second =
+          proxies.pick(parcel.shard, Sets.union(parcel.refusers, Set.of(first.get())));
       boarded |= second.isPresent() && board(parcel, second.get(), filling);
       parcel.urgent = !boarded;
     }
@@ -209,29 +217,44 @@ final class Sender {
             flight.epoch,
             flight.parcels.stream().map(each -> each.parcel(feed, proxies.takeLabels())).toList());
     loop.when(
-        proxies.call(flight.proxy, FeedProtocol.SUBMIT, batch),
-        receipt -> land(flight, receipt, receipt == Receipt.HELD || receipt == Receipt.RETRY),
-        failure -> land(flight, Receipt.RETRY, failure.code() != CallException.Code.UNREACHABLE));
+        proxies.submit(flight.proxy, batch),
+        answer -> land(flight, answer),
+        failure ->
+            land(
+                flight,
+                failure.code() == CallException.Code.UNREACHABLE
+                    ? Screened.untaken(Receipt.RETRY)
+                    : Screened.of(Receipt.RETRY)));
   }
 
-  private void land(Flight flight, Receipt receipt, boolean exposed) {
+  private void land(Flight flight, Screened answer) {
     flights.remove(flight);
+    Receipt receipt = answer.receipt();
+    LongSet listed = new LongOpenHashSet(answer.listed());
     boolean waitsForSlowerFeed =
         receipt == Receipt.OVERLOADED
             && FeedProtocol.beyondSlowestFeed(flight.epoch, closedThrough + 1);
     for (PendingParcel parcel : flight.parcels) {
+      if (!listed.isEmpty() && !parcel.answered && parcel.list(listed::contains)) {
+        parcel.exposures--;
+        repack(parcel);
+        continue;
+      }
       if (waitsForSlowerFeed) {
         parcel.seekingSince = loop.runningMillis();
       }
       if (receipt == Receipt.HELD) {
         sentCounts.enter(parcel);
       }
-      parcel.exposures -= exposed ? 0 : 1;
+      parcel.exposures -= answer.mayHold() ? 0 : 1;
+      boolean ruledOut = isFinalRefusal(parcel, flight.proxy, receipt);
       // A parcel that waited for room until its epoch closed was not sent late.
       if (receipt != Receipt.LATE || parcel.ifMissing != Verdict.OVERLOADED) {
-        parcel.ifMissing = reason(receipt);
+        parcel.ifMissing = reason(receipt == Receipt.FUTURE && !ruledOut ? Receipt.RETRY : receipt);
       }
-      if (receipt != Receipt.RETRY && receipt != Receipt.OVERLOADED) {
+      if (!parcel.listed.isEmpty() && receipt != Receipt.HELD) {
+        repack(parcel);
+      } else if (receipt == Receipt.HELD || ruledOut) {
         stopSeeking(parcel);
       } else if (!flight.overtaken) {
         enqueue(parcel);
@@ -247,6 +270,36 @@ final class Sender {
     }
     dispatch();
     onReceipt.run();
+  }
+
+  /** One proxy's clock may be wrong, so it takes two to rule out an epoch. */
+  private static boolean isFinalRefusal(PendingParcel parcel, Node proxy, Receipt receipt) {
+    if (receipt != Receipt.LATE && receipt != Receipt.FUTURE) {
+      return false;
+    }
+    parcel.refusers = Sets.union(parcel.refusers, Set.of(proxy)).immutableCopy();
+    return parcel.refusers.size() > 1;
+  }
+
+  /**
+   * Sends a parcel's other rows at once, without its listed ones. While some proxy may hold it,
+   * they wait for its ruling instead, since each row has one verdict.
+   */
+  private void repack(PendingParcel parcel) {
+    accumulator.setUnreceipted(parcel, false);
+    if (parcel.exposures > 0 || parcel.answered) {
+      return;
+    }
+    if (parcel.listed.cardinality() < parcel.size()) {
+      PendingParcel rest = parcel.unlisted();
+      accumulator.adopt(rest);
+      if (parcel.due) {
+        sentCounts.enter(rest);
+      }
+      open(rest);
+    }
+    sentCounts.withdraw(parcel);
+    tracker.answer(parcel, row -> parcel.listed.get(row) ? Verdict.EXCLUDED : null);
   }
 
   private void stopSeeking(PendingParcel parcel) {

@@ -126,6 +126,7 @@ final class VerdictTracker {
     if (parcel.answered) {
       return;
     }
+    parcel.list(proxies.optOuts::lists);
     if (parcel.ifMissing != Verdict.LATE && parcel.ifMissing != Verdict.UNAVAILABLE) {
       accumulator.markUnheard(parcel, new BitSet());
       answer(parcel, row -> missed(parcel, row));
@@ -151,6 +152,9 @@ final class VerdictTracker {
 
   /** A row that could not have counted at any time keeps that reason, if its time is wrong too. */
   private Verdict missed(PendingParcel parcel, int row) {
+    if (parcel.listed.get(row)) {
+      return Verdict.EXCLUDED;
+    }
     boolean untimely = parcel.ifMissing == Verdict.FUTURE || accumulator.tooOld(parcel, row);
     return untimely ? ownReason(parcel, row, parcel.ifMissing) : parcel.ifMissing;
   }

@@ -174,7 +174,7 @@ class OptOutsTest {
             cluster.proxies.get(0).context().settings(),
             new byte[16],
             cluster.proxies.get(0).context().loop(),
-            cluster.proxies.get(0).context().network(),
+            new BareReceipts(cluster.proxies.get(0).context().network()),
             (tag, epoch, verdict, sent, answered) -> verdicts.put(tag, verdict));
     cluster.world.await(feed.connected());
     offerCrowd(feed);

@@ -34,7 +34,7 @@ import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
 
-/** A feed whose copy of the cluster's opt-out list is behind. */
+/** A feed whose copy of the cluster's opt-out list is behind, and that is not told which phones. */
 class StaleOptOutsTest {
   private static final int TOWN = 1600;
   private static final int LISTED = 10;
@@ -73,7 +73,7 @@ class StaleOptOutsTest {
             context.settings(),
             new byte[16],
             context.loop(),
-            withPages(context.network()),
+            withPages(new BareReceipts(context.network())),
             (tag, epoch, verdict, sent, answered) -> {});
     cluster.world.await(feed.connected());
   }

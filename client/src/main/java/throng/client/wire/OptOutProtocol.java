@@ -1,6 +1,8 @@
 package throng.client.wire;
 
+import java.util.Set;
 import throng.model.Role;
+import throng.net.rpc.Codec;
 import throng.net.rpc.RpcMethod;
 
 /** How a feed gets the hashes in the cluster's opt-out list, whose version each view gives. */
@@ -22,6 +24,18 @@ public final class OptOutProtocol {
 
   public static final RpcMethod<PageRequest, Page> PAGE =
       RpcMethod.of(160, "opt-outs", PageRequest.class, Page.class, Role.FEED, Role.PROXY);
+
+  /**
+   * As {@link FeedProtocol#SUBMIT}, for a feed that sends a refused parcel again without its listed
+   * phones. Proxies take it from cluster version 8.
+   */
+  public static final RpcMethod<Batch, Screened> SUBMIT =
+      new RpcMethod<>(
+          108,
+          "submit-screened",
+          Batch.CODEC,
+          Codec.cbor(Screened.class),
+          Set.of(Role.FEED, Role.PROXY));
 
   private OptOutProtocol() {}
 

@@ -3,7 +3,9 @@ package throng.proxy.clock;
 import static throng.proxy.clock.ClusterClock.NO_TIME;
 
 import com.google.common.primitives.Longs;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import throng.net.CallException;
 import throng.net.loop.Loop;
@@ -44,6 +46,9 @@ final class SteadyTime {
   private final ClockLead steadyLead;
   private final ClockLead machineLead;
   private final StallDetector stalls;
+
+  /** By peer, for how long this proxy had stood still when it took that one's steady reading. */
+  private final Map<String, Long> stalledWhenHeard = new HashMap<>();
 
   /** This proxy's reading, less the elapsed time. */
   private long offset = NO_TIME;
@@ -100,12 +105,19 @@ final class SteadyTime {
   void timed(Heartbeat answer, long roundTripMillis) {
     steadyLead.put(answer.proxy(), answer.clockMillis(), roundTripMillis);
     machineLead.put(answer.proxy(), answer.machineMillis(), roundTripMillis);
+    noticeStall();
+    if (roundTripMillis < AGREE_MILLIS && answer.clockMillis() != NO_TIME) {
+      // However slow the answer, the peer's clock has got so far, and at most a round trip further.
+      long least = answer.clockMillis();
+      long reading = Math.max(least, steady.of(answer.proxy()));
+      putSteady(answer.proxy(), Math.min(reading, least + roundTripMillis));
+    }
   }
 
   /** Takes the readings of a heartbeat that was not held up on its way. */
   void heard(Heartbeat heartbeat) {
     noticeStall();
-    steady.put(heartbeat.proxy(), heartbeat.clockMillis());
+    putSteady(heartbeat.proxy(), heartbeat.clockMillis());
     machines.put(heartbeat.proxy(), heartbeat.machineMillis());
     if (offset == NO_TIME && heartbeat.clockMillis() != NO_TIME) {
       set(heartbeat.clockMillis());
@@ -152,8 +164,22 @@ final class SteadyTime {
     return machines.settled(AGREE_MILLIS);
   }
 
-  /** Nothing tells how far peers' readings have run on during a long stall. */
+  private void putSteady(String proxy, long millis) {
+    if (millis != NO_TIME) {
+      steady.put(proxy, millis);
+      stalledWhenHeard.put(proxy, loop.stalledMillis());
+    }
+  }
+
+  /** Nothing tells how far peers' readings have run on during a long stall, or many short ones. */
   private void noticeStall() {
+    long stalled = loop.stalledMillis();
+    stalledWhenHeard.forEach(
+        (proxy, before) -> {
+          if (stalled - before >= AGREE_MILLIS) {
+            steady.forget(proxy);
+          }
+        });
     if (stalls.check()) {
       steady.forgetAll();
       machines.forgetAll();

@@ -2,6 +2,8 @@ package throng.proxy.intake;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,11 +33,13 @@ import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
+import throng.proxy.peers.PeerClient;
 
 /**
- * The cluster's opt-out list, as this proxy reads it. The catalog names the file, so a proxy that
- * is added or restored without it takes no reports. JSON requests are given the list, feeds fetch
- * it, and a parcel that has a listed phone all the same is left out.
+ * The cluster's opt-out list, as this proxy reads it, and as the others do. The catalog names the
+ * file, so a proxy that is added or restored without it takes no reports. Nor does one that can't
+ * vouch for the lists, as after a pause. JSON requests are given the lists, feeds fetch them, and a
+ * parcel that has a listed phone all the same is left out.
  */
 public final class ClusterOptOuts {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterOptOuts.class);
@@ -45,17 +50,19 @@ public final class ClusterOptOuts {
   /** A tick that comes so early still polls, since the list's lease has little to spare. */
   private static final long EARLY_MILLIS = 50;
 
-  /** Feeds have so long to hear of a new reading, fetch it, and deliver what they had packed. */
-  private static final long GRACE_MILLIS = 3000;
-
   /** For so long, the status names a source that sent a listed phone. */
   private static final long BLAME_MILLIS = 60_000;
+
+  private static final String NO_ROOM =
+      "another proxy's opt-out list is too long for its heap; give it 1 GB for each ten million phones";
 
   private final Loop loop;
   private final Parameters parameters;
   private final Supplier<Catalog> catalog;
   private final IntFunction<String> sourceNames;
   private final byte[] phoneKey;
+  private final PeerOptOuts others;
+  private final SettledLists settled;
   private @Nullable Catalog followed;
   private IdKind kind = IdKind.UNSTATED;
   private String path = "";
@@ -63,16 +70,13 @@ public final class ClusterOptOuts {
   private boolean polling;
   private long nextPollMillis = Long.MIN_VALUE;
 
-  /** The list that feeds have had time to fetch; null until this proxy has taken a batch. */
-  private @Nullable PhoneSet settled;
-
-  private boolean settling;
   private int blamed;
   private long blamedUntil = Long.MIN_VALUE;
 
   /** {@code sourceNames} gives the name of a source's number. */
   public ClusterOptOuts(
       NodeContext context,
+      PeerClient peers,
       byte[] phoneKey,
       Supplier<Catalog> catalog,
       IntFunction<String> sourceNames) {
@@ -80,6 +84,8 @@ public final class ClusterOptOuts {
     parameters = context.settings().parameters();
     this.phoneKey = phoneKey.clone();
     this.catalog = catalog;
+    others = new PeerOptOuts(context, peers);
+    settled = new SettledLists(loop);
     this.sourceNames = sourceNames;
     context.router().answer(OptOutProtocol.PAGE, this::page);
   }
@@ -101,8 +107,11 @@ public final class ClusterOptOuts {
 
   /** Before the cluster's version knows of it, a proxy may run that checks only JSON. */
   private boolean screens() {
-    return !path.isEmpty()
-        && catalog.get().get(CatalogPart.CLUSTER_VERSION) >= IdKind.FIRST_VERSION;
+    return !path.isEmpty() && knowsOfLists();
+  }
+
+  private boolean knowsOfLists() {
+    return catalog.get().get(CatalogPart.CLUSTER_VERSION) >= IdKind.FIRST_VERSION;
   }
 
   private Optional<PhoneSet> phones() {
@@ -113,56 +122,68 @@ public final class ClusterOptOuts {
     PhoneSet phones =
         phones()
             .filter(newest -> newest.digest() == request.version())
-            .or(() -> Optional.ofNullable(settled).filter(old -> old.digest() == request.version()))
+            .or(() -> settled.find(request.version()))
             .orElseThrow(() -> new CallException(CallException.Code.INVALID, "it has changed"));
     return new Page(phones.places(), phones.slice(request.from(), OptOutProtocol.PAGE_PHONES));
   }
 
-  /**
-   * Gives a batch without the parcels that have a listed phone, or nothing if this proxy can't
-   * tell. Two proxies may be sent one parcel and have different lists, so none is ever edited.
-   */
-  CompletableFuture<Optional<Batch>> screen(Batch batch) {
+  /** Every list that is in force, or nothing if this proxy can't tell. */
+  private Optional<List<PhoneSet>> inForce() {
     follow();
-    if (!screens()) {
-      settled = PhoneSet.EMPTY;
-      return completedFuture(Optional.of(batch));
-    }
-    PhoneSet newest = phones().orElse(null);
-    if (newest == null) {
-      return completedFuture(Optional.empty());
-    }
-    PhoneSet known = settled == null ? newest : settled;
-    settled = known;
-    return loop.offload(
-            () -> batch.parcels().stream().filter(each -> lists(each, known, newest)).toList())
-        .thenApply(refused -> Optional.of(without(batch, refused)));
+    others.follow(phones());
+    Optional<PhoneSet> own = list.flatMap(OptOutList::current).map(ListedPhones::phones);
+    Optional<List<PhoneSet>> all =
+        others
+            .lists()
+            .filter(theirs -> own.isPresent() || path.isEmpty())
+            .map(theirs -> Stream.concat(own.stream(), theirs.stream()).distinct().toList());
+    settled.follow(all);
+    return all;
   }
 
-  private static boolean lists(Parcel parcel, PhoneSet settled, PhoneSet newest) {
-    Rows rows = new Rows(parcel.rows());
-    for (int row = 0; row < rows.size(); row++) {
-      if (settled.contains(rows.phone(row)) && newest.contains(rows.phone(row))) {
-        return true;
+  /**
+   * Gives the phones of a batch that have opted out, or nothing if this proxy can't tell.
+   *
+   * @param repacks its feed sends a refused parcel again at once. Any other is given time to hear
+   *     of a new entry.
+   */
+  CompletableFuture<Optional<LongSet>> screen(Batch batch, boolean repacks) {
+    follow();
+    Optional<List<PhoneSet>> known = knowsOfLists() ? inForce() : Optional.of(List.of());
+    if (known.isEmpty() || known.get().isEmpty()) {
+      return completedFuture(known.map(none -> LongSet.of()));
+    }
+    List<PhoneSet> newest = known.get();
+    List<PhoneSet> heardOf = repacks ? newest : settled.lists();
+    return loop.offload(() -> listed(batch, newest, heardOf))
+        .thenApply(
+            listed -> {
+              if (!repacks && !listed.isEmpty()) {
+                blamed = Parcel.source(batch.parcels().get(0).feed());
+                blamedUntil = loop.elapsedMillis() + BLAME_MILLIS;
+              }
+              return Optional.of(listed);
+            });
+  }
+
+  private static LongSet listed(Batch batch, List<PhoneSet> newest, List<PhoneSet> heardOf) {
+    LongSet listed = new LongOpenHashSet();
+    for (Parcel parcel : batch.parcels()) {
+      Rows rows = new Rows(parcel.rows());
+      for (int row = 0; row < rows.size(); row++) {
+        long phone = rows.phone(row);
+        if (PhoneSet.anyContains(newest, phone) && PhoneSet.anyContains(heardOf, phone)) {
+          listed.add(phone);
+        }
       }
     }
-    return false;
-  }
-
-  private Batch without(Batch batch, List<Parcel> refused) {
-    if (refused.isEmpty()) {
-      return batch;
-    }
-    blamed = Parcel.source(refused.get(0).feed());
-    blamedUntil = loop.elapsedMillis() + BLAME_MILLIS;
-    return new Batch(
-        batch.epoch(), batch.parcels().stream().filter(each -> !refused.contains(each)).toList());
+    return listed;
   }
 
   /**
-   * Gives a request's feed the list that is in force, and completes with whether that could be done
-   * soon. A proxy that was paused or cut off may have an old list, or an old catalog that names
-   * none.
+   * Gives a request's feed the lists that are in force, and completes with whether that could be
+   * done soon. A proxy that was paused or cut off may have an old list, or an old catalog that
+   * names none.
    *
    * @param feed is connected, so the other proxies have just told it their catalog's version
    */
@@ -173,11 +194,10 @@ public final class ClusterOptOuts {
   }
 
   private void apply(Feed feed, long deadline, CompletableFuture<Boolean> applied) {
-    follow();
-    Optional<ListedPhones> listed = list.flatMap(OptOutList::current);
-    if (catalog.get().version() >= feed.catalogVersion()
-        && (listed.isPresent() || path.isEmpty())) {
-      listed.ifPresent(feed::optOut);
+    Optional<List<PhoneSet>> lists = inForce();
+    if (catalog.get().version() >= feed.catalogVersion() && lists.isPresent()) {
+      feed.optOut(phone -> PhoneSet.anyContains(lists.get(), phone));
+      list.flatMap(OptOutList::lastSound).ifPresent(feed::optOut);
       applied.complete(true);
     } else if (loop.elapsedMillis() >= deadline) {
       applied.complete(false);
@@ -195,6 +215,7 @@ public final class ClusterOptOuts {
   public Optional<String> problem() {
     follow();
     return list.flatMap(OptOutList::problem)
+        .or(() -> Optional.of(NO_ROOM).filter(why -> others.noRoom()))
         .map(why -> "takes no %s, since %s".formatted(screens() ? "reports" : "JSON", why))
         .or(
             () ->
@@ -228,30 +249,19 @@ public final class ClusterOptOuts {
 
   /** To be called several times a second. */
   public void tick() {
-    follow();
+    inForce();
+    // A reading that is under way mostly gives the list that the others have.
+    if (!polling) {
+      others.fetch();
+    }
     OptOutList current = list.orElse(null);
     if (current != null && !polling && loop.elapsedMillis() >= nextPollMillis) {
       nextPollMillis = loop.elapsedMillis() + OptOutList.POLL_MILLIS - EARLY_MILLIS;
       polling = true;
       loop.when(
           loop.offload(Executors.callable(current::poll, true)),
-          done -> {
-            polling = false;
-            phones().ifPresent(this::settle);
-          },
+          done -> polling = false,
           failure -> polling = false);
-    }
-  }
-
-  private void settle(PhoneSet reading) {
-    if (!settling && !reading.equals(settled)) {
-      settling = true;
-      loop.schedule(
-          GRACE_MILLIS,
-          () -> {
-            settling = false;
-            settled = reading;
-          });
     }
   }
 }

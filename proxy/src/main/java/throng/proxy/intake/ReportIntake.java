@@ -1,14 +1,19 @@
 package throng.proxy.intake;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.OptOutProtocol;
 import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
+import throng.client.wire.Rows;
+import throng.client.wire.Screened;
 import throng.model.Epochs;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
@@ -43,7 +48,10 @@ public final class ReportIntake {
     replicator =
         new ParcelReplicator(
             context, peers, tableHolders, window, () -> !holder.activity().freezing().isEmpty());
-    context.router().on(FeedProtocol.SUBMIT, this::receive);
+    context
+        .router()
+        .on(FeedProtocol.SUBMIT, batch -> receive(batch, false).thenApply(Screened::receipt));
+    context.router().on(OptOutProtocol.SUBMIT, batch -> receive(batch, true));
     context
         .router()
         .answer(
@@ -64,25 +72,43 @@ public final class ReportIntake {
     return window.waitMillis();
   }
 
-  private CompletableFuture<Receipt> receive(Batch batch) {
-    return optOuts
-        .screen(batch)
-        .thenCompose(
-            taken ->
-                taken.map(this::submit).orElse(CompletableFuture.completedFuture(Receipt.RETRY)))
-        .thenApply(receipt -> count(batch, receipt));
-  }
-
-  private CompletableFuture<Receipt> submit(Batch batch) {
-    long epoch = batch.epoch();
-    if (!Epochs.isTime(epoch)) {
+  private CompletableFuture<Screened> receive(Batch batch, boolean repacks) {
+    if (!Epochs.isTime(batch.epoch())) {
       throw new CallException(CallException.Code.INVALID, "that epoch is not a time");
     }
-    Optional<Receipt> refusal = clock.refusal(epoch);
+    return optOuts
+        .screen(batch, repacks)
+        .thenCompose(
+            known ->
+                known
+                    .map(listed -> submitWithout(batch, listed))
+                    .orElse(CompletableFuture.completedFuture(Screened.untaken(Receipt.RETRY))))
+        .thenApply(answer -> count(batch, answer));
+  }
+
+  /** Two proxies may be sent one parcel and have different lists, so none is ever edited. */
+  private CompletableFuture<Screened> submitWithout(Batch batch, LongSet listed) {
+    List<Parcel> others =
+        listed.isEmpty()
+            ? batch.parcels()
+            : batch.parcels().stream().filter(parcel -> !hasAny(parcel, listed)).toList();
+    return submit(new Batch(batch.epoch(), others))
+        .thenApply(answer -> answer.without(listed.toLongArray()));
+  }
+
+  private static boolean hasAny(Parcel parcel, LongSet phones) {
+    Rows rows = new Rows(parcel.rows());
+    return IntStream.range(0, rows.size()).mapToLong(rows::phone).anyMatch(phones::contains);
+  }
+
+  private CompletableFuture<Screened> submit(Batch batch) {
+    Optional<Receipt> refusal = clock.refusal(batch.epoch());
     if (refusal.isPresent()) {
-      return CompletableFuture.completedFuture(refusal.get());
+      return CompletableFuture.completedFuture(Screened.untaken(refusal.get()));
     }
-    return window.run(batch.parcels().stream().mapToLong(Parcel::length).sum(), () -> take(batch));
+    return window
+        .run(batch.parcels().stream().mapToLong(Parcel::length).sum(), () -> take(batch))
+        .thenApply(Screened::of);
   }
 
   private CompletableFuture<Receipt> take(Batch batch) {
@@ -93,8 +119,8 @@ public final class ReportIntake {
     return replicator.copy(batch).thenApply(copied -> copied ? Receipt.HELD : Receipt.RETRY);
   }
 
-  private Receipt count(Batch batch, Receipt receipt) {
-    metrics.received(batch, receipt);
-    return receipt;
+  private Screened count(Batch batch, Screened answer) {
+    metrics.received(batch, answer.receipt());
+    return answer;
   }
 }

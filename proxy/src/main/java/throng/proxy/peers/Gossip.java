@@ -27,6 +27,7 @@ public final class Gossip {
   private final LongSupplier heldMillis;
   private final BooleanSupplier publishing;
   private final BooleanSupplier working;
+  private final LongSupplier optOuts;
   private final Runnable onTime;
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
@@ -39,7 +40,9 @@ public final class Gossip {
       LongSupplier heldMillis,
       BooleanSupplier publishing,
       BooleanSupplier working,
+      LongSupplier optOuts,
       Runnable onTime) {
+    this.optOuts = optOuts;
     this.working = working;
     this.context = context;
     this.peers = peers;
@@ -105,6 +108,7 @@ public final class Gossip {
           peer.failed = false;
           peer.heldMillis = heartbeat.heldMillis();
           peer.heardAt = loop.runningMillis();
+          peer.answer = new PeerClient.Answer(heartbeat, sentAt);
           long roundTrip = loop.elapsedMillis() - sentAt;
           clock.timed(heartbeat, roundTrip);
           take(heartbeat, roundTrip < PeerClient.SILENCE_MILLIS);
@@ -143,6 +147,7 @@ public final class Gossip {
         publishing.getAsBoolean(),
         leadersWork.delayMillis(),
         working.getAsBoolean(),
-        shedder.addingRate());
+        shedder.addingRate(),
+        optOuts.getAsLong());
   }
 }

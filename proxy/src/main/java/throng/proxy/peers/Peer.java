@@ -30,6 +30,8 @@ final class Peer {
 
   long toldAt;
 
+  PeerClient.@Nullable Answer answer;
+
   /** A peer is taken to be up until it has had the time to say so. */
   Peer(Loop loop) {
     heartbeats = new RoundTrips(loop);

@@ -47,6 +47,9 @@ public final class PeerClient {
   /** A wait for a proxy, which is given up once a test of that proxy fails. */
   private record Call(Node to, Predicate<Node> alive, CompletableFuture<?> result) {}
 
+  /** A proxy's answer to a heartbeat, which was sent at a moment of {@link Loop#elapsedMillis}. */
+  public record Answer(Heartbeat heartbeat, long askedAt) {}
+
   /** It learns who answers from a {@link Gossip}. */
   public PeerClient(NodeContext context) {
     this.context = context;
@@ -102,6 +105,10 @@ public final class PeerClient {
   public boolean up(Node node) {
     Peer peer = peer(node);
     return isSelf(node) || (!peer.failed && silentMillis(peer) < timeout(SILENCE_MILLIS));
+  }
+
+  public Optional<Answer> lastAnswer(Node node) {
+    return Optional.ofNullable(peer(node).answer);
   }
 
   private long silentMillis(Peer peer) {
