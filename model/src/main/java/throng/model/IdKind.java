@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
-import com.google.common.collect.Lists;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -92,22 +91,17 @@ public record IdKind(Type type, String detail) {
   }
 
   /**
-   * A cluster's kind. A catalog of any version can carry a {@link #statement} in its audit trail,
-   * and no restore drops such a line. The part outlasts the trail, and a country is older than
-   * both.
+   * A cluster's kind. A catalog of any version can carry a {@link #statement} in its audit trail.
+   * The part outlasts the trail, and a country is older than both. An {@link IdKindChoice} outlasts
+   * a restore.
    */
   public static IdKind of(Parameters parameters, Catalog catalog) {
-    for (OperatorChange change : Lists.reverse(catalog.get(CatalogPart.AUDIT))) {
-      Optional<IdKind> stated = statedBy(change.what());
-      if (stated.isPresent()) {
-        return stated.get();
-      }
-    }
-    IdKind kept = catalog.get(CatalogPart.IDS);
+    IdKind kept =
+        IdKindChoice.of(catalog).map(IdKindChoice::kind).orElse(catalog.get(CatalogPart.IDS));
     return kept.isStated() ? kept : of("", parameters.country(), "");
   }
 
-  private static Optional<IdKind> statedBy(String line) {
+  static Optional<IdKind> statedBy(String line) {
     try {
       return line.startsWith(STATEMENT)
           ? Optional.of(parse(line.substring(STATEMENT.length())))

@@ -12,19 +12,24 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The exclusions, opt-out lists and audit trails of some catalogs. Like {@link Revocations}, these
- * only add up, whichever catalog goes on after a restore or a recovery.
+ * The exclusions, opt-out lists, kinds of id and audit trails of some catalogs. Like {@link
+ * Revocations}, these only add up, whichever catalog goes on after a restore or a recovery.
  *
  * @param exclusions by id
  * @param optOut the latest choice of a list, or of none
+ * @param ids the latest choice of a kind of id
  */
 public record PrivacyRecords(
-    Map<Long, Exclusion> exclusions, Optional<OptOutChoice> optOut, List<OperatorChange> trail) {
+    Map<Long, Exclusion> exclusions,
+    Optional<OptOutChoice> optOut,
+    Optional<IdKindChoice> ids,
+    List<OperatorChange> trail) {
   private static final Comparator<OperatorChange> BY_TIME =
       Comparator.comparingLong(OperatorChange::timeMillis);
 
   public static PrivacyRecords of(Catalog catalog) {
-    return new PrivacyRecords(Map.of(), Optional.empty(), List.of()).plus(catalog);
+    return new PrivacyRecords(Map.of(), Optional.empty(), Optional.empty(), List.of())
+        .plus(catalog);
   }
 
   public PrivacyRecords plus(Catalog catalog) {
@@ -35,7 +40,10 @@ public record PrivacyRecords(
     Optional<OptOutChoice> latest =
         Stream.concat(OptOutChoice.of(catalog).stream(), optOut.stream())
             .max(Comparator.comparingLong(OptOutChoice::timeMillis));
-    return new PrivacyRecords(ImmutableMap.copyOf(all), latest, trailWith(catalog));
+    Optional<IdKindChoice> kind =
+        Stream.concat(IdKindChoice.of(catalog).stream(), ids.stream())
+            .max(Comparator.comparingLong(IdKindChoice::timeMillis));
+    return new PrivacyRecords(ImmutableMap.copyOf(all), latest, kind, trailWith(catalog));
   }
 
   /**
@@ -47,7 +55,10 @@ public record PrivacyRecords(
     Stream<Exclusion> renewed =
         lackedBy(catalog).stream()
             .map(each -> each.withSlots(Math.max(each.fromSlot(), freeSlot), Place.FOREVER));
-    return withOptOut(catalog)
+    Catalog listed = withOptOut(catalog);
+    return idsLackedBy(catalog)
+        .map(choice -> choice.keptIn(listed))
+        .orElse(listed)
         .with(
             CatalogPart.EXCLUSIONS,
             Stream.concat(catalog.get(CatalogPart.EXCLUSIONS).stream(), renewed).toList())
@@ -83,11 +94,21 @@ public record PrivacyRecords(
         .toList();
   }
 
+  /** A kind of id that was stated after a catalog's own, and that the catalog has not seen. */
+  public Optional<IdKindChoice> idsLackedBy(Catalog catalog) {
+    return ids.filter(choice -> choice.isNewTo(catalog))
+        .filter(choice -> isRecent(choice.lastChange(), catalog));
+  }
+
   /** A choice from before all that a full trail holds may have been replaced without a trace. */
+  private boolean isRecent(OperatorChange change, Catalog catalog) {
+    return OperatorChange.newest(mergedWith(catalog)).contains(change);
+  }
+
   private Catalog withOptOut(Catalog catalog) {
     return optOut
         .filter(choice -> !choice.applyTo(catalog).equals(catalog))
-        .filter(choice -> OperatorChange.newest(mergedWith(catalog)).contains(choice.lastChange()))
+        .filter(choice -> isRecent(choice.lastChange(), catalog))
         .map(choice -> choice.applyTo(catalog))
         .orElse(catalog);
   }

@@ -1,10 +1,16 @@
 package throng.cluster.admin;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.IdKindChoice;
+import throng.model.OperatorChange;
 import throng.model.PrivacyRecords;
 import throng.model.RestoreNotes;
 import throng.net.rpc.RpcMethod;
@@ -30,7 +36,7 @@ final class RecordCourier {
 
   /** Changes the catalog that the proxies gave until it lacks no record, and returns that one. */
   Current handOn(Current found) throws IOException {
-    return withPrivacyRecords(withRemovals(withRevocations(found)));
+    return withPrivacyRecords(withIds(withRemovals(withRevocations(found))));
   }
 
   private Current withRevocations(Current found) throws IOException {
@@ -50,6 +56,32 @@ final class RecordCourier {
     }
     Note note = new Note(found.catalog().version() + 1, notes.get(0));
     return withRemovals(change(proxy -> proxy.answer() != null, AdminProtocol.NOTE, note));
+  }
+
+  /**
+   * The kind of id goes before the list that is read by it. Proxies take no proposed trail, so it
+   * is stated anew, and last, so that a command which is cut short leaves it to the next.
+   */
+  private Current withIds(Current found) throws IOException {
+    Optional<IdKindChoice> lacked = records.privacy().idsLackedBy(found.catalog());
+    if (lacked.isEmpty()) {
+      return found;
+    }
+    IdKindChoice choice = lacked.get();
+    Catalog now = found.catalog();
+    if (!choice.keptIn(now).equals(now)) {
+      return withIds(
+          change(
+              Member::ready,
+              AdminProtocol.PROPOSE,
+              choice.keptIn(now).withVersion(now.version() + 1)));
+    }
+    boolean announced =
+        Iterables.getLast(Lists.transform(now.get(CatalogPart.AUDIT), OperatorChange::what), "")
+            .equals(choice.announcement());
+    Note note =
+        new Note(now.version() + 1, announced ? choice.kind().statement() : choice.announcement());
+    return withIds(change(Member::ready, AdminProtocol.NOTE, note));
   }
 
   /** Exclusions and the opt-out list go too, before the folder forgets them for a later catalog. */

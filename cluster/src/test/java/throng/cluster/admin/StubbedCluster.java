@@ -2,6 +2,7 @@ package throng.cluster.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,9 @@ abstract class StubbedCluster {
   volatile String failedDisk = "";
 
   volatile long firstFreeSlot;
+
+  /** A note has the time of its version after this. */
+  volatile long noteMillis;
 
   /** Sees each proposal before it is decided, and may refuse it. */
   volatile Consumer<Catalog> onProposal = proposal -> {};
@@ -117,9 +121,14 @@ abstract class StubbedCluster {
                                       .withVersion(note.version())
                                       .with(
                                           CatalogPart.AUDIT,
-                                          List.of(
-                                              OperatorChange.of(
-                                                  note.version(), caller.name(), note.what()))))));
+                                          ImmutableList.<OperatorChange>builder()
+                                              .addAll(shown.get().get(CatalogPart.AUDIT))
+                                              .add(
+                                                  OperatorChange.of(
+                                                      noteMillis + note.version(),
+                                                      caller.name(),
+                                                      note.what()))
+                                              .build()))));
               context.router().answer(AdminProtocol.REOPEN, fed -> fed);
               context
                   .router()

@@ -101,6 +101,8 @@ final class UnprovenRecords {
             records.lackedBy(live).stream()
                 .filter(ground -> !shapes.contains(ground.shape()))
                 .map(ground -> "excludes " + quoted(ground.name())),
+            records.idsLackedBy(live).stream()
+                .map(choice -> "sets ids to " + quoted(choice.kind().toString())),
             Stream.of(merged.get(CatalogPart.JSON_OPT_OUT))
                 .filter(path -> !path.equals(live.get(CatalogPart.JSON_OPT_OUT)))
                 .map(path -> "sets opt-out to " + quoted(path)))
