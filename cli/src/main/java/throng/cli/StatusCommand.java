@@ -35,6 +35,7 @@ import throng.model.Role;
 import throng.model.SourceStatus;
 import throng.model.flows.FlowSettings;
 import throng.net.node.NodeStatus;
+import throng.proxy.catalog.CatalogRoom;
 
 /** {@code throng status}. */
 @Command(name = "status", description = "Show how every node is doing, and what is wrong.")
@@ -216,6 +217,7 @@ final class StatusCommand extends ClusterCommand {
             "reports are refused until %s, when an exclusion that a restore had lost begins again"
                 .formatted(Instant.ofEpochMilli(countsFrom * Epochs.SLOT_MILLIS)));
       }
+      notes.addAll(CatalogRoom.notes(catalog));
       upgradeNote().ifPresent(notes::add);
       return notes;
     }

@@ -172,7 +172,7 @@ public record Catalog(
         CatalogPart.SOURCES, sources().stream().filter(each -> !each.name().equals(name)).toList());
   }
 
-  /** Whether this has a revocation, an exclusion or a later opt-out list that another lacks. */
+  /** Whether another lacks a revocation, an exclusion, or a later opt-out list or kind of id. */
   public boolean protectsMoreThan(Catalog other) {
     return Revocations.of(this).addTo(other)
         || !PrivacyRecords.of(this)
@@ -203,7 +203,7 @@ public record Catalog(
         && get(CatalogPart.ZONE_CHANGES).containsAll(earlier.get(CatalogPart.ZONE_CHANGES))
         && Collections.indexOfSubList(get(CatalogPart.SCALES), earlier.get(CatalogPart.SCALES)) == 0
         && Collections.indexOfSubList(get(CatalogPart.FLOWS), earlier.get(CatalogPart.FLOWS)) == 0
-        && earlier.get(CatalogPart.EXCLUSIONS).stream().allMatch(this::keeps);
+        && keepsExclusionsOf(earlier);
   }
 
   /**
@@ -325,13 +325,11 @@ public record Catalog(
         .toList();
   }
 
-  private boolean keeps(Exclusion earlier) {
-    return get(CatalogPart.EXCLUSIONS).stream()
-        .filter(each -> each.id() == earlier.id())
-        .anyMatch(
-            each ->
-                each.equals(earlier)
-                    || each.withSlots(each.fromSlot(), Place.FOREVER).equals(earlier));
+  private boolean keepsExclusionsOf(Catalog earlier) {
+    Set<Exclusion> kept = new HashSet<>(get(CatalogPart.EXCLUSIONS));
+    get(CatalogPart.EXCLUSIONS)
+        .forEach(each -> kept.add(each.withSlots(each.fromSlot(), Place.FOREVER)));
+    return kept.containsAll(earlier.get(CatalogPart.EXCLUSIONS));
   }
 
   private Catalog withChanges(List<RuleChange> others) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,19 @@ public record PartnerKey(
 
   public PartnerKey asRevoked() {
     return new PartnerKey(name, hash, requestsPerSecond, costPerSecond, true, scope);
+  }
+
+  /** A revoked key with only its origins, whose pages can then still read why they are refused. */
+  public PartnerKey withoutUnusedScope() {
+    return revoked
+        ? new PartnerKey(
+            name,
+            hash,
+            requestsPerSecond,
+            costPerSecond,
+            true,
+            new KeyScope("", List.of(), 0, 0, 0, scope.origins()))
+        : this;
   }
 
   /** JSON leaves out a scope with no limit, so that older catalogs keep their bytes. */

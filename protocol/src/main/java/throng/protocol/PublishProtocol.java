@@ -23,8 +23,8 @@ public final class PublishProtocol {
    */
   public static final long SETTLE_MILLIS = 50;
 
-  /** Holds a catalog with 4 MiB of places, its reserves, a full audit trail and every source. */
-  public static final int MAX_SIGNED_BYTES = 11 << 19;
+  /** Holds a catalog whose accounts and reserves are all full, with its trail and every source. */
+  public static final int MAX_SIGNED_BYTES = 12 << 20;
 
   /** A manifest is far shorter than a catalog. */
   private static final int MAX_TIP_BYTES = MAX_SIGNED_BYTES + (1 << 20);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import throng.cluster.folder.TopologyRules;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.CatalogParts;
@@ -88,8 +89,13 @@ public record CatalogDraft(
     keys.replaceAll(key -> which.test(key) ? key.asRevoked() : key);
   }
 
+  /** From cluster version 8, every revoked key gives its room back. */
   Catalog build() {
-    return new Catalog(
-        version, nodes, places, keys, revoked, gaps, changes, requireNonNull(parts.get()));
+    CatalogParts all = requireNonNull(parts.get());
+    List<PartnerKey> kept =
+        all.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_8
+            ? Lists.transform(keys, PartnerKey::withoutUnusedScope)
+            : keys;
+    return new Catalog(version, nodes, places, kept, revoked, gaps, changes, all);
   }
 }

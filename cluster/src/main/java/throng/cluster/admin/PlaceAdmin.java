@@ -13,7 +13,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import throng.cluster.folder.PlaceDefinition;
+import throng.model.Build;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Place;
 import throng.model.PlaceDirectory;
 import throng.model.PlaceSheet;
@@ -21,6 +23,7 @@ import throng.model.PlaceSheets;
 import throng.model.Role;
 import throng.model.flows.FlowSettings;
 import throng.protocol.AdminProtocol.Current;
+import throng.proxy.catalog.CatalogRoom;
 import throng.proxy.catalog.CatalogValidator;
 
 /** Named places. A change takes effect from a slot that has not begun, so no past count changes. */
@@ -87,7 +90,15 @@ public final class PlaceAdmin {
   }
 
   private static List<byte[]> filesFor(Catalog catalog, List<Place> added) {
-    return PlaceSheets.areNeeded(catalog, added) ? PlaceSheet.encode(added) : List.of();
+    return PlaceSheets.areNeeded(catalog, added) || crowdsOut(catalog, added)
+        ? PlaceSheet.encode(added)
+        : List.of();
+  }
+
+  private static boolean crowdsOut(Catalog catalog, List<Place> added) {
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_8
+        && !CatalogRoom.hasRoomForOutlines(
+            draft(catalog, added, List.of(), place -> false).build());
   }
 
   private static List<Place> numbered(Current current, Map<String, PlaceDefinition> places) {

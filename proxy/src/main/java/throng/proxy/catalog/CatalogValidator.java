@@ -24,7 +24,6 @@ import org.locationtech.jts.geom.util.AffineTransformation;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
-import throng.model.KeyScope;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
@@ -43,13 +42,6 @@ import throng.proxy.places.PlaceShapes;
  * IllegalArgumentException} that says what is wrong.
  */
 public final class CatalogValidator {
-  /** What places may fill. */
-  static final int MAX_BYTES = 4 << 20;
-
-  /** Kept once for changes that add no place, and once more for those as short as a revocation. */
-  private static final int RESERVE_BYTES = 256 << 10;
-
-  private static final int REVOCATION_BYTES = 128;
 
   /** Of places that are not retired, and of ids, while nodes of release 0.6.0 may run. */
   private static final int MAX_PLACES_BEFORE_SHEETS = 10_000;
@@ -125,9 +117,10 @@ public final class CatalogValidator {
         "the places would take over %d MiB; draw them with fewer points"
             .formatted(PlaceSheets.MAX_BYTES >> 20));
 
-    require(
-        catalog.encode().length < MAX_BYTES,
-        "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
+    // A sheet's entry is short, so it may use the reserve, as other changes do.
+    if (sheets.sheets().isEmpty() || !CatalogRoom.hasAccounts(catalog)) {
+      CatalogRoom.checkOutlines(catalog);
+    }
   }
 
   /** Checks how many places a cluster of some version would count, and the last one's id. */
@@ -152,14 +145,8 @@ public final class CatalogValidator {
   static void checkRoom(Catalog current, Catalog next) {
     if (next.lastPlaceId() > current.lastPlaceId()) {
       checkSize(next);
-      return;
     }
-    // The audit trail has a bound of its own.
-    int bytes = next.withoutTrail().withVersion(current.version()).encode().length;
-    int growth = bytes - current.withoutTrail().encode().length;
-    require(
-        growth <= 0 || bytes < MAX_BYTES + (growth <= REVOCATION_BYTES ? 2 : 1) * RESERVE_BYTES,
-        "the places, keys and exclusions would take over 4 MiB, and the reserve beyond that");
+    CatalogRoom.checkChange(current, next);
   }
 
   private static void checkTimeZone(Catalog current, Catalog next, long slot) {
@@ -238,13 +225,21 @@ public final class CatalogValidator {
     }
   }
 
-  /** A scope that could be narrowed would be widened again by an older catalog. */
+  /**
+   * A scope that could be narrowed would be widened again by an older catalog. A revoked key's no
+   * longer matters, so it may go.
+   */
   private static void checkKeys(Bounds served, Catalog current, Catalog next) {
-    Map<String, KeyScope> scopes = new HashMap<>();
-    current.keys().forEach(key -> scopes.put(key.hash(), key.scope()));
+    Map<String, PartnerKey> known = new HashMap<>();
+    current.keys().forEach(key -> known.put(key.hash(), key));
     for (PartnerKey key : next.keys()) {
-      KeyScope old = scopes.put(key.hash(), key.scope());
-      require(old == null || old.equals(key.scope()), "a key's scope can't be changed");
+      PartnerKey old = known.put(key.hash(), key);
+      require(old == null || key.revoked() || !old.revoked(), "a key stays revoked");
+      require(
+          old == null
+              || old.scope().equals(key.scope())
+              || (key.revoked() && CatalogRoom.hasAccounts(next)),
+          "a key's scope can't be changed");
       if (old == null && !key.revoked() && !key.scope().area().isEmpty()) {
         AreaText.requireServed(served, key.name(), key.scope().area());
       }

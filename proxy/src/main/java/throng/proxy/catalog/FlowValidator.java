@@ -70,9 +70,7 @@ public final class FlowValidator {
           "flows need zones; add some with 'throng zone add'");
       // Zones must leave the reserve to revocations, as places do. Nothing stops turning flows off.
       if (added.zoning() != null || added.places() != null) {
-        checkArgument(
-            next.encode().length < CatalogValidator.MAX_BYTES,
-            "the catalog would take over 4 MiB, since it keeps all earlier zones; draw these with fewer points, or use --grid");
+        CatalogRoom.checkOutlines(next);
       }
     }
   }

@@ -46,7 +46,7 @@ public final class ScaleValidator {
       if (!added.zones().isEmpty()) {
         checkZones(added.zones().stream().map(AreaText::read).toList());
         // Zones must leave the reserve to revocations, as places do.
-        CatalogValidator.checkSize(next);
+        CatalogRoom.checkOutlines(next);
       }
     }
   }
