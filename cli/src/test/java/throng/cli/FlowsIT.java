@@ -109,6 +109,17 @@ class FlowsIT {
       browser.find(".flow-line");
       assertThat(browser.complaints()).isEmpty();
 
+      browser.choose("#flow-span", "From and to…");
+      browser.awaitText("#flow-rows", "West\t" + trips);
+      String from = browser.address().replaceFirst(".*flow-from=([^&]*).*", "$1");
+      String typed = browser.find("#flow-from").getDomProperty("value");
+      String elsewhere = browser.address().replaceFirst("zone=[^&]*", "zone=Asia/Tokyo");
+      browser.open("about:blank");
+      browser.open(elsewhere + "&key=" + key);
+      browser.awaitText("#flow-rows", "West\t" + trips);
+      assertThat(browser.address()).contains("flow-from=" + from);
+      assertThat(browser.find("#flow-from").getDomProperty("value")).isNotEqualTo(typed);
+
       browser.choose("#flow-end", "Centre");
       browser.awaitText("#flow-notes", "Your key does not allow this");
 

@@ -2,6 +2,7 @@ package throng.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static throng.cli.Reference.range;
 import static throng.cli.Reference.value;
@@ -107,7 +108,7 @@ class PartnerIT {
   @Nested
   class MapPage extends ControlRoomChecks {
     @Test
-    void withAScaleTheBoardAndItsLimitAreInPeopleUntilPhonesAreChosen() throws Exception {
+    void withAScaleTheBoardIsInPeopleAndALimitMeansTheSameCrowdInPhones() throws Exception {
       int phones = reference.place(now - 1, now, "").at("/peak/estimate/value").asInt();
       browser.open(url + "/#view=board&scaled=1&key=" + key);
       browser.awaitText("#cards .now", String.format(Locale.ROOT, "%,d", 3 * phones));
@@ -116,6 +117,21 @@ class PartnerIT {
 
       browser.choose("#unit", "Phones");
 
+      browser.awaitText("#cards .now", String.format(Locale.ROOT, "%,d", phones));
+      browser.awaitText("#board", "Limit for all, in people", "Over the limit");
+      assertThat(Double.parseDouble(browser.find("#cards .limit").getDomAttribute("placeholder")))
+          .isCloseTo(2.0 * phones / 3, within(0.1));
+    }
+
+    @Test
+    void andALimitInPhonesMeansTheSameCrowdInPeople() throws Exception {
+      int phones = reference.place(now - 1, now, "").at("/peak/estimate/value").asInt();
+      browser.open(url + "/#view=board&scaled=1&limit=" + 2 * phones + "&key=" + key);
+      browser.awaitText("#board", "Limit for all, in phones", "Under the limit");
+
+      browser.choose("#unit", "People");
+
+      browser.awaitText("#cards .now", String.format(Locale.ROOT, "%,d", 3 * phones));
       browser.awaitText("#board", "Limit for all, in phones", "Under the limit");
     }
 

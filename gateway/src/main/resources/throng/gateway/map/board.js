@@ -7,6 +7,7 @@ import { placesById } from "./places.js";
 import { Refresher } from "./refresher.js";
 import { clock, date, zone } from "./time.js";
 import { HORIZON_MILLIS } from "./timeline.js";
+import { limitFactor, limitUnit, unit } from "./unit.js";
 import { STATES, urgency } from "./verdict.js";
 
 const PAST_MILLIS = 20 * 60_000;
@@ -38,6 +39,9 @@ export class Board extends Refresher {
   #cards = new Map();
   #answers = new Map();
   #limits;
+
+  /** The last that was known of each place. */
+  #scales = new Map();
 
   /** The end of the epoch that the cards show. */
   #asOf = null;
@@ -139,7 +143,7 @@ export class Board extends Refresher {
         return places.map((id) => answers.find((answer) => answer.id === id));
       });
     const points = Math.min(MOST_POINTS, Math.max(LEAST_POINTS, POINTS / places.length));
-    const [present, future, past] = await Promise.allSettled([
+    const [present, future, past, scaled] = await Promise.allSettled([
       askWhereAllowed({}),
       askWhereAllowed({
         ...timeline.future,
@@ -147,9 +151,14 @@ export class Board extends Refresher {
         events: events.list,
       }),
       askWhereAllowed(timeline.series(timeline.now - PAST_MILLIS, timeline.now, points)),
+      unit === "phones" && limitUnit === "people" && askWhereAllowed({ unit: limitUnit }),
     ]);
     if (!current()) return;
     if (present.reason) throw present.reason;
+    if (scaled.reason) throw scaled.reason;
+    for (const [i, answer] of (scaled.value || present.value).entries()) {
+      if (answer?.scale) this.#scales.set(places[i], answer.scale);
+    }
     const answersAt = (i) => ({
       past: past.value?.[i],
       present: present.value[i],
@@ -188,7 +197,7 @@ export class Board extends Refresher {
     if (this.#cards.get(id)?.name === label) return;
     const onLimit = (limit) => {
       if (limit === null) this.#limits.delete(id);
-      else this.#limits.set(id, limit);
+      else this.#limits.set(id, limit / this.#limitFactor(id));
       this.#render();
       address.write({ limits: Object.fromEntries(this.#limits) });
     };
@@ -196,9 +205,16 @@ export class Board extends Refresher {
     this.#cards.set(id, new Card(label, this.#page.info, { onOpen, onLimit }));
   }
 
+  #limitFactor(id) {
+    return limitFactor(this.#scales.get(id) ?? 1);
+  }
+
   #render() {
     for (const [id, answers] of this.#answers) {
-      this.#cards.get(id).show(answers, this.#limits.get(id), limitIn(byId("limit")));
+      const [own, common] = [this.#limits.get(id) ?? null, limitIn(byId("limit"))].map((limit) =>
+        limit === null ? null : limit * this.#limitFactor(id),
+      );
+      this.#cards.get(id).show(answers, own, common);
     }
     this.showStates();
   }

@@ -2,6 +2,7 @@
 
 import { best, byId, inPlaceOf, range, whole } from "./format.js";
 import { Plot } from "./plot.js";
+import { unit } from "./unit.js";
 import { grounds, inPlaceOfForecast, unusualness, verdict } from "./verdict.js";
 
 /** About so many times k of a place's phones are held back, at the default holdback. */
@@ -9,6 +10,9 @@ const GROUPS_HELD_BACK = 3;
 
 /** What a field for a limit holds, or null. */
 export const limitIn = (input) => (input.valueAsNumber >= 0 ? input.valueAsNumber : null);
+
+/** A limit from the other unit has many digits. */
+const brief = (limit) => Math.round(limit * 10) / 10;
 
 /** A limit is in force as it is typed. What is no limit is named as such, and goes when left. */
 export function onLimitTyped(input, listener) {
@@ -54,6 +58,7 @@ export class Card {
     }
     const input = this.#part("limit");
     input.ariaLabel = `Limit for ${name}`;
+    input.title = `In ${unit}`;
     onLimitTyped(input, onLimit);
     // A board has hundreds of cards, and a screen holds a few dozen.
     new IntersectionObserver((changes) => {
@@ -75,8 +80,8 @@ export class Card {
     this.#showPeak("next", future, inPlaceOfForecast(answers, this.#k));
     this.#showUsual(present);
     const input = this.#part("limit");
-    input.placeholder = common ?? "none";
-    if (document.activeElement !== input) input.value = own ?? "";
+    input.placeholder = common === null ? "none" : brief(common);
+    if (document.activeElement !== input) input.value = own === null ? "" : brief(own);
     this.#draw();
   }
 

@@ -15,8 +15,21 @@ const FIXED = "fixed";
 const REFRESH_MILLIS = 60_000;
 
 /** The controls that the address keeps, as `flow-NAME`. */
-const CHOICES = ["way", "level", "span", "from", "to"];
+const TIMES = ["from", "to"];
+const CHOICES = ["way", "level", "span", ...TIMES];
 const control = (name) => byId(`flow-${name}`);
+
+/** The address has times in UTC, so that they stay the same in another time zone. */
+function forAddress(name) {
+  const { value } = control(name);
+  return value && TIMES.includes(name) ? iso(parseLocal(value)) : value;
+}
+
+function fromAddress(name) {
+  const text = address.read(`flow-${name}`);
+  const isInstant = TIMES.includes(name) && text?.endsWith("Z") && Date.parse(text) >= 0;
+  return isInstant ? local(text).slice(0, 16) : text;
+}
 
 const isPlace = (end) => end.startsWith("place:");
 const idOf = (end) => end.slice(end.indexOf(":") + 1);
@@ -70,13 +83,15 @@ export class Flows extends Refresher {
     for (const name of CHOICES) {
       const input = control(name);
       const usual = input.value;
-      input.value = address.read(`flow-${name}`) ?? usual;
+      input.value = fromAddress(name) ?? usual;
       input.value ||= usual;
       input.addEventListener("change", () => this.#startOver());
     }
     control("end").addEventListener("change", () => this.#pick(control("end").value));
     control("csv").addEventListener("click", async () => {
-      control("csv-problem").textContent = (await this.#save().catch((e) => e.message)) ?? "";
+      const failure = await this.#save().catch((problem) => problem);
+      const words = failure?.passing ? "The file was not saved. Try again." : failure?.message;
+      control("csv-problem").textContent = words ?? "";
     });
   }
 
@@ -112,7 +127,9 @@ export class Flows extends Refresher {
     if (span.value === FIXED) {
       from.value ||= local(Date.parse(now) - parseDuration("1d")).slice(0, 16);
       to.value ||= local(now).slice(0, 16);
-      return { from: iso(parseLocal(from.value)), to: iso(parseLocal(to.value)) };
+      const [start, end] = [from, to].map((input) => parseLocal(input.value));
+      const holdsNow = start < Date.parse(now) && Date.parse(now) < end;
+      return { from: iso(start), to: holdsNow ? "now" : iso(end) };
     }
     if (span.value === "last") return {};
     const history = scope.history ? parseDuration(scope.history) : Infinity;
@@ -138,7 +155,7 @@ export class Flows extends Refresher {
     control("end").value = this.#end;
     address.write({
       "flow-end": this.#end,
-      ...Object.fromEntries(CHOICES.map((name) => [`flow-${name}`, control(name).value])),
+      ...Object.fromEntries(CHOICES.map((name) => [`flow-${name}`, forAddress(name)])),
     });
     const flows = await this.#api.flows(this.#question());
     const { from, closed_until: to } = flows;
@@ -173,6 +190,7 @@ export class Flows extends Refresher {
   }
 
   #show(flows, dwell) {
+    control("csv-problem").textContent = "";
     if (flows.closed_until === flows.from) {
       const wait = flows.level === "zone" ? "A day closes" : "An hour closes";
       const words = `None of this time has closed yet. ${wait} about 21 minutes after its end.`;

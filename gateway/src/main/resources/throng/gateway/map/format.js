@@ -45,7 +45,7 @@ export const isTrace = (people) => Math.round(people) < 2;
 export function inPlaceOf({ estimate, count, min }, about, k) {
   if (about.excluded === 1) return EXCLUDED;
   if (count === null || isUnknown(about)) return "No data";
-  if (estimate === null || isTrace(estimate?.value)) {
+  if (estimate === null || isTrace(estimate?.value / (about.scale ?? 1))) {
     if (about.excluded) return EXCLUDED;
     const few = !about.blur && !about.uncounted && min < k && count < k + about.withheld_at_most;
     return few && about.coverage > 0 && about.complete !== false ? WITHHELD : "No estimate";
