@@ -83,7 +83,10 @@ final class BatchText {
     return words
         + AnswerText.estimate(alert.path(which).path("estimate"))
             .map(known -> ": about " + known)
-            .orElse("");
+            .orElse("")
+        + (alert.path(which).has("lacks") && (state.equals("above") || state.equals("possible"))
+            ? ", and more may be uncounted"
+            : "");
   }
 
   private static String label(JsonNode answer) {

@@ -105,13 +105,13 @@ final class WatchCommand implements Callable<Integer> {
             .substring(0, DIGEST_LENGTH);
     String secret = System.getenv(Signer.VARIABLE);
     Signer signer = secret == null ? null : new Signer(secret);
-    Webhook webhook = url == null ? null : new Webhook(url, watch, signer, OutputOption::note);
     if (test) {
-      test(webhook);
+      test(webhook(watch, signer));
       return ExitCode.OK;
     }
     Path file = state == null && url != null ? defaultState(watch) : state;
     Optional<PagerState> saved = file == null ? Optional.empty() : PagerState.read(file);
+    Webhook webhook = webhook(saved.orElse(PagerState.NEW).labelFor(watch), signer);
     Pager pager =
         new Pager(
             watch,
@@ -123,6 +123,12 @@ final class WatchCommand implements Callable<Integer> {
     boolean proved = saved.filter(old -> old.watch().equals(watch)).isPresent();
     ResumingWatch.run(partner::connect, body, proved, new Paging(pager));
     return ExitCode.OK;
+  }
+
+  private @Nullable Webhook webhook(String label, @Nullable Signer signer) {
+    return url == null
+        ? null
+        : new Webhook(url, label, signer, OutputOption::note, InstantSource.system());
   }
 
   private ObjectNode body() throws IOException {
@@ -143,10 +149,9 @@ final class WatchCommand implements Callable<Integer> {
     }
     String now = Instant.now().toString();
     Notice notice =
-        new Notice(
+        Notice.firing(
             UUID.randomUUID().toString(),
             Notice.Kind.TEST,
-            Notice.Status.FIRING,
             now,
             null,
             null,
@@ -186,9 +191,9 @@ final class WatchCommand implements Callable<Integer> {
       }
 
       @Override
-      public void remind(Collection<Notice> open) throws InterruptedException {
+      public void remind(Collection<Notice> standing) throws InterruptedException {
         if (webhook != null) {
-          webhook.remind(open);
+          webhook.remind(standing);
         }
       }
     };
@@ -230,6 +235,11 @@ final class WatchCommand implements Callable<Integer> {
     @Override
     public void failed() throws InterruptedException {
       pager.failed();
+    }
+
+    @Override
+    public void refused(IOException cause) throws InterruptedException {
+      pager.refused(String.valueOf(cause.getMessage()));
     }
   }
 }

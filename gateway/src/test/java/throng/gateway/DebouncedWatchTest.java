@@ -16,13 +16,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Completeness;
+import throng.model.Exclusion;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
 import throng.model.Place;
 
 /** A watch with {@code clear}, {@code for} and {@code hold}. */
 class DebouncedWatchTest {
+  private static final String SQUARE = GatewayCluster.polygon(GatewayCluster.STATION);
+
   private final StationCrowds station = new StationCrowds(1, 0).stay("staff", 500, -ALWAYS, ALWAYS);
   private final GatewayCluster cluster = station.cluster;
 
@@ -83,7 +87,56 @@ class DebouncedWatchTest {
     cluster.publisher.completeness = Completeness.COMPLETE;
     publish(13, 20);
 
-    assertThat(changes(client)).containsExactly(at(3, "above"), at(14, "below"));
+    assertThat(changes(client)).containsExactly(at(3, "above"), at(7, "above"), at(14, "below"));
+    assertThat(lacks(client)).containsExactly("", "[\"phones\"]", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'for':'20s'"})
+  void aFeedThatDiesIsNewsThoughTheStateStaysPossible(String debounce) {
+    JsonNode estimate =
+        watch(0, "{'place':'Quay Station'}", "").events.get(0).data().at("/people/estimate");
+    long limit = (estimate.get("value").asLong() + estimate.get("high").asLong()) / 2;
+    WatchClient client =
+        watch(0, "{'place':'Quay Station','above':%d%s}".formatted(limit, debounce), "");
+
+    cluster.publisher.completeness = null;
+    publish(0, 6);
+    cluster.publisher.completeness = Completeness.COMPLETE;
+    publish(6, 12);
+
+    assertThat(changes(client)).allMatch(change -> change.endsWith("possible"));
+    assertThat(lacks(client)).containsExactly("", "[\"phones\"]", "");
+  }
+
+  @Test
+  void soIsAnExclusionThoughTheStateStaysAbove() {
+    WatchClient client = watch(0, "{'area':%s,'above':20,'for':'20s'}".formatted(SQUARE), "");
+
+    cluster.publisher.exclude(
+        List.of(
+            new Exclusion(
+                1, "a", station.named.shape(), START / StationCrowds.SLOT + 1, Place.FOREVER)));
+    publish(0, StationCrowds.SLOT + 4);
+
+    assertThat(lacks(client)).containsExactly("", "[\"ground\"]");
+  }
+
+  @Test
+  void areasThatShareAnIdAreToldApart() {
+    String area = "{'type':'Feature','properties':{'name':'%s'},'geometry':" + SQUARE + "}";
+    String areas =
+        String.join(",", area.formatted("a"), area.formatted("a"), area.formatted("a (2)"));
+    WatchClient client =
+        watch(
+            0,
+            "{'areas':{'type':'FeatureCollection','features':[%s]},'above':20,'above_by_id':{'a':10}}"
+                .formatted(areas),
+            "");
+
+    assertThat(client.events.get(0).data().get("answers"))
+        .map(answer -> answer.get("id").asText() + " " + answer.at("/alert/above"))
+        .containsExactly("a 10", "a (3) 10", "a (2) 20");
   }
 
   @Test
@@ -202,6 +255,12 @@ class DebouncedWatchTest {
   private static List<String> changes(WatchClient client) {
     return client.events.stream()
         .map(event -> event.id() + " " + event.data().findValuesAsText("state").get(0))
+        .toList();
+  }
+
+  private static List<String> lacks(WatchClient client) {
+    return client.events.stream()
+        .map(event -> event.data().at("/alert/present/lacks").toString())
         .toList();
   }
 

@@ -30,26 +30,34 @@ final class NoticeText {
   }
 
   static String gone(String name, JsonNode answer) {
-    JsonNode present = answer.at("/alert/present");
-    if (answer.at("/alert/ended").asBoolean()) {
-      return name + " is no longer watched: it was retired, or redrawn outside the key's area.";
-    }
-    if (!answer.path("complete").asBoolean()) {
-      return "The alert for " + name + " has ended, but its count may lack phones.";
-    }
     return "All clear: %s is under its limit of %s%s."
-        .formatted(name, limit(answer), figure(present));
+        .formatted(name, limit(answer), figure(answer.at("/alert/present")));
   }
 
-  static String goneMeanwhile(String place) {
-    return "All clear: " + place + " fell under its limit while nothing was watching.";
+  static String left(String name) {
+    return "The alert for " + name + " has ended, since it is no longer watched.";
+  }
+
+  static String goneMeanwhile(String name) {
+    return "The alert for %s ended while nothing was watching: it cleared, or left the watch."
+        .formatted(name);
   }
 
   static String incomplete(Collection<String> names) {
-    return "Counts may lack phones, so a crowd may go unseen at: %s%s."
-        .formatted(
-            String.join(", ", Iterables.limit(names, MAX_NAMES)),
-            names.size() > MAX_NAMES ? ", and " + (names.size() - MAX_NAMES) + " more" : "");
+    return "Counts may lack phones, so a crowd may go unseen at: " + list(names);
+  }
+
+  static String excluded(Collection<String> names) {
+    return "Some ground is excluded or not served, so a crowd may go unseen at: " + list(names);
+  }
+
+  static String ended(Collection<String> names) {
+    return "Retired, or redrawn outside the key's area, and so no longer watched: " + list(names);
+  }
+
+  private static String list(Collection<String> names) {
+    return String.join(", ", Iterables.limit(names, MAX_NAMES))
+        + (names.size() > MAX_NAMES ? ", and " + (names.size() - MAX_NAMES) + " more." : ".");
   }
 
   private static String limit(JsonNode answer) {

@@ -1,11 +1,10 @@
 package throng.cli.alerts;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.hash.Hashing;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,51 +12,74 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import throng.cli.alerts.Notice.Kind;
+import throng.cli.alerts.PagerState.Crowd;
 import throng.cluster.partner.WatchStream;
 
 /**
- * Sends one alert when a place's crowd comes, and one all-clear when it has gone. It takes the next
- * event only when the last one's alerts are taken, so nothing queues here, and nothing is lost.
+ * Sends one alert when a place's crowd comes, and one all-clear when a whole count shows it gone.
+ * Whatever keeps it from seeing is an alert of its own. It takes the next event only when the last
+ * one's alerts are taken, so nothing queues here, and nothing is lost.
  */
 public final class Pager {
   /** After so long without an event it starts anew, since old crowds should page nobody. */
   static final Duration MAX_REPLAY = Duration.ofMinutes(10);
 
   static final Duration MAX_SILENCE = Duration.ofMinutes(1);
-  private static final Duration REMIND_EVERY = Duration.ofMinutes(1);
-  private static final Set<String> MAY_LACK_PHONES = Set.of("incomplete", "unknown", "possible");
 
   private final String watch;
   private final String label;
-  private final Receiver receiver;
+  private final String ground;
   private final Consumer<PagerState> store;
   private final InstantSource clock;
-  private final Map<String, Notice> open;
-  private final Map<String, String> incomplete;
+  private final OpenAlerts alerts;
+  private final Map<String, Crowd> crowds = new LinkedHashMap<>();
+  private final BlindPlaces incomplete;
+  private final BlindPlaces excluded;
   private String lastId;
   private long heardMillis;
-  private long remindedMillis;
+
+  /** Between the last two events' epochs. An epoch, or a key's step, may be over a minute. */
+  private long strideMillis;
+
   private @Nullable Long failingSinceMillis;
   private boolean isNew;
 
   /**
    * @param watch a digest of what is watched, from which the alerts' ids follow
-   * @param label what to call the ground of a question about one place or area
+   * @param ground what to call the ground of a question about one place or area
    */
   public Pager(
       String watch,
-      String label,
+      String ground,
       PagerState saved,
       Receiver receiver,
       Consumer<PagerState> store,
       InstantSource clock) {
     this.watch = watch;
-    this.label = label;
-    this.receiver = receiver;
+    this.ground = ground;
     this.store = store;
     this.clock = clock;
-    open = new LinkedHashMap<>(saved.open());
-    incomplete = new LinkedHashMap<>(saved.incomplete());
+    label = saved.labelFor(watch);
+    alerts = new OpenAlerts(watch, saved, receiver, clock);
+    for (Notice open : saved.open().values()) {
+      String place = open.place();
+      if (place != null) {
+        crowds.put(place, saved.crowds().getOrDefault(place, new Crowd(place, false)));
+      }
+    }
+    incomplete =
+        new BlindPlaces(
+            Kind.INCOMPLETE,
+            NoticeText::incomplete,
+            "All clear: counts are complete.",
+            saved.incomplete());
+    excluded =
+        new BlindPlaces(
+            Kind.EXCLUDED,
+            NoticeText::excluded,
+            "All clear: all watched ground is counted.",
+            saved.excluded());
     lastId = saved.watch().equals(watch) ? saved.lastId() : "";
     heardMillis = saved.heardMillis();
   }
@@ -74,104 +96,107 @@ public final class Pager {
   public void event(WatchStream.Event event) throws InterruptedException {
     String epoch = event.id();
     failingSinceMillis = null;
-    resolve(key(Notice.Kind.NO_DATA, null), epoch, null, "All clear: counts have come back.");
-    if (isNew) {
-      incomplete.clear();
-    }
+    alerts.resolve(Kind.NO_DATA, epoch, null, null, "All clear: counts have come back.");
+    List<PlaceNews> news = PlaceNews.of(event.answer(), ground);
+    List<String> ended = new ArrayList<>();
     Set<String> told = new HashSet<>();
-    for (JsonNode answer : answers(event.answer())) {
-      told.add(take(epoch, answer));
-    }
-    if (isNew) {
-      // A new watch names only the places that are not calm.
-      for (Notice old : List.copyOf(open.values())) {
-        if (old.place() != null && !told.contains(old.place())) {
-          resolve(key(old.kind(), old.place()), epoch, null, NoticeText.goneMeanwhile(old.place()));
-        }
+    for (PlaceNews place : news) {
+      told.add(place.id());
+      incomplete.put(place.id(), place.name(), place.lacksPhones());
+      excluded.put(place.id(), place.name(), place.lacksGround());
+      if (place.hasEnded()) {
+        ended.add(place.name());
       }
     }
-    if (incomplete.isEmpty()) {
-      resolve(key(Notice.Kind.INCOMPLETE, null), epoch, null, "All clear: counts are complete.");
-    } else {
-      fire(Notice.Kind.INCOMPLETE, epoch, null, null, NoticeText.incomplete(incomplete.values()));
+    if (!ended.isEmpty()) {
+      alerts.tell(Kind.ENDED, epoch, NoticeText.ended(ended));
+    }
+    for (PlaceNews place : news) {
+      take(epoch, place);
+    }
+    if (isNew) {
+      endUntold(epoch, told);
+    }
+    incomplete.tell(alerts, epoch, clock.millis());
+    excluded.tell(alerts, epoch, clock.millis());
+    if (!isNew && !lastId.isEmpty() && !lastId.equals(epoch)) {
+      strideMillis = Duration.between(Instant.parse(lastId), Instant.parse(epoch)).toMillis();
     }
     isNew = false;
     lastId = epoch;
     heardMillis = clock.millis();
     save();
-    remind();
+    alerts.remind();
   }
 
-  /** Silence must not pass for calm. */
+  /** Silence must not pass for calm. It may have begun long before the stream broke. */
   public void failed() throws InterruptedException {
+    long now = clock.millis();
     if (failingSinceMillis == null) {
-      failingSinceMillis = clock.millis();
+      failingSinceMillis = now;
     }
-    if (clock.millis() - failingSinceMillis >= MAX_SILENCE.toMillis()) {
-      fire(Notice.Kind.NO_DATA, lastId, null, null, "No counts for a minute: crowds go unseen.");
+    if (now - failingSinceMillis >= MAX_SILENCE.toMillis()
+        || (strideMillis > 0
+            && now - heardMillis >= Math.max(MAX_SILENCE.toMillis(), 2 * strideMillis))) {
+      noData("No counts for a minute: crowds go unseen.");
     }
-    remind();
+    alerts.remind();
   }
 
-  private static Iterable<JsonNode> answers(@Nullable JsonNode data) {
-    if (data == null) {
-      return List.of();
-    }
-    return data.has("answers") ? data.get("answers") : List.of(data);
+  /** The gateway will not go on, as when the key has ended. */
+  public void refused(String why) throws InterruptedException {
+    noData("The watch was refused, so crowds go unseen: " + why);
   }
 
-  /** Returns the place's id. */
-  private String take(String epoch, JsonNode answer) throws InterruptedException {
-    String place = answer.path("id").asText(label);
-    String name = answer.path("name").asText(place);
-    JsonNode alert = answer.path("alert");
-    String present = alert.at("/present/state").asText();
-    boolean blind =
-        MAY_LACK_PHONES.contains(present)
-            && !answer.path("complete").asBoolean()
-            && !alert.path("ended").asBoolean();
-    if (present.equals("above") || alert.at("/forecast/state").asText().equals("above")) {
-      fire(Notice.Kind.CROWD, epoch, place, alert, NoticeText.crowd(name, answer));
-    } else if (!blind || present.equals("possible")) {
-      // The other two end with an event when counts are back, but "possible" may go on without one.
-      resolve(key(Notice.Kind.CROWD, place), epoch, alert, NoticeText.gone(name, answer));
+  private void noData(String text) throws InterruptedException {
+    if (!alerts.isOpen(Kind.NO_DATA, null)) {
+      alerts.fire(Kind.NO_DATA, lastId, null, null, text);
+      save();
     }
-    if (blind) {
-      incomplete.put(place, name);
-    } else {
-      incomplete.remove(place);
-    }
-    return place;
   }
 
-  private void fire(
-      Notice.Kind kind, String epoch, @Nullable String place, @Nullable JsonNode alert, String text)
-      throws InterruptedException {
-    String key = key(kind, place);
-    if (!open.containsKey(key)) {
-      // An event that is replayed after a crash gives the same id, so a receiver can drop it.
-      String id =
-          Hashing.murmur3_128().hashString(watch + " " + epoch + " " + key, UTF_8).toString();
-      Notice notice = new Notice(id, kind, Notice.Status.FIRING, epoch, place, alert, text);
-      receiver.send(notice);
-      open.put(key, notice);
-      if (kind == Notice.Kind.NO_DATA) {
-        save();
+  private void take(String epoch, PlaceNews place) throws InterruptedException {
+    Crowd before = crowds.get(place.id());
+    JsonNode alert = place.alert();
+    if (place.isCrowded()) {
+      if (before == null || before.hidden()) {
+        alerts.fire(
+            Kind.CROWD, epoch, place.id(), alert, NoticeText.crowd(called(place), place.answer()));
+        crowds.put(place.id(), new Crowd(place.name(), false));
+      }
+    } else if (before != null && (place.hasEnded() || place.isSeenClear())) {
+      String name = called(place);
+      String text =
+          place.hasEnded() ? NoticeText.left(name) : NoticeText.gone(name, place.answer());
+      alerts.resolve(Kind.CROWD, epoch, place.id(), alert, text);
+      crowds.remove(place.id());
+    } else if (before != null) {
+      crowds.put(place.id(), new Crowd(place.name(), true));
+    }
+  }
+
+  /** Its name, with its id if that could be taken for another crowded place. */
+  private String called(PlaceNews place) {
+    boolean shared =
+        crowds.entrySet().stream()
+            .anyMatch(
+                each ->
+                    each.getValue().name().equals(place.name())
+                        && !each.getKey().equals(place.id()));
+    return shared ? "%s [%s]".formatted(place.name(), place.id()) : place.name();
+  }
+
+  /** A new watch names only the places that it has, and that are not calm. */
+  private void endUntold(String epoch, Set<String> told) throws InterruptedException {
+    incomplete.keepOnly(told);
+    excluded.keepOnly(told);
+    for (Map.Entry<String, Crowd> old : new LinkedHashMap<>(crowds).entrySet()) {
+      if (!told.contains(old.getKey())) {
+        String text = NoticeText.goneMeanwhile(old.getValue().name());
+        alerts.resolve(Kind.CROWD, epoch, old.getKey(), null, text);
+        crowds.remove(old.getKey());
       }
     }
-  }
-
-  private void resolve(String key, String epoch, @Nullable JsonNode alert, String text)
-      throws InterruptedException {
-    Notice fired = open.get(key);
-    if (fired != null) {
-      receiver.send(fired.resolved(epoch, alert, text));
-      open.remove(key);
-    }
-  }
-
-  private static String key(Notice.Kind kind, @Nullable String place) {
-    return place == null ? kind.name() : kind.name() + " " + place;
   }
 
   private void save() {
@@ -180,14 +205,11 @@ public final class Pager {
             watch,
             lastId,
             heardMillis,
-            new LinkedHashMap<>(open),
-            new LinkedHashMap<>(incomplete)));
-  }
-
-  private void remind() throws InterruptedException {
-    if (Math.abs(clock.millis() - remindedMillis) >= REMIND_EVERY.toMillis()) {
-      remindedMillis = clock.millis();
-      receiver.remind(open.values());
-    }
+            alerts.open(),
+            incomplete.namesById(),
+            label,
+            excluded.namesById(),
+            new LinkedHashMap<>(crowds),
+            alerts.cleared()));
   }
 }

@@ -6,6 +6,6 @@ import java.util.Collection;
 public interface Receiver {
   void send(Notice notice) throws InterruptedException;
 
-  /** Is given the open alerts every minute, in case it has forgotten them. */
-  default void remind(Collection<Notice> open) throws InterruptedException {}
+  /** Is given the open alerts and the latest all-clears every minute, in case it forgot them. */
+  default void remind(Collection<Notice> standing) throws InterruptedException {}
 }

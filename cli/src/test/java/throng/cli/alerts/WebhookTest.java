@@ -3,6 +3,7 @@ package throng.cli.alerts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
@@ -11,7 +12,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -20,12 +23,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.cluster.ErrorMessages;
 import throng.model.Json;
 
 class WebhookTest {
   private static final Signer SIGNER = new Signer("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw");
   private static final Notice CROWD =
-      new Notice("a1", Notice.Kind.CROWD, Notice.Status.FIRING, "e", "q", null, "<!channel> & Co");
+      Notice.firing("a1", Notice.Kind.CROWD, "e", "q", null, "<!channel> & Co");
 
   private record Post(Headers headers, String body) {
     JsonNode json() {
@@ -91,9 +97,33 @@ class WebhookTest {
   void aRefusalEndsIt() {
     statuses.add(404);
 
+    assertThatThrownBy(() -> webhook("/gone").send(CROWD))
+        .hasMessageEndingWith("HTTP 404")
+        .extracting(ErrorMessages::exitCode)
+        .isEqualTo(1);
+  }
+
+  @Test
+  void anUnderscoreInTheHostIsNamed() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> webhook("/gone").send(CROWD))
-        .withMessageEndingWith("HTTP 404");
+        .isThrownBy(
+            () ->
+                new Webhook(
+                    URI.create("http://mon_am:9093/"), "w", null, log::add, InstantSource.system()))
+        .withMessageContaining("underscore");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-200_000, -60, 2, 60, 200_000})
+  void alertmanagerGetsTimesByItsOwnClock(int secondsFast) throws InterruptedException {
+    InstantSource clock =
+        InstantSource.offset(InstantSource.system(), Duration.ofSeconds(secondsFast));
+    for (Notice notice : List.of(CROWD, CROWD.resolved("f", null, "All clear"))) {
+      new Webhook(url("/api/v2/alerts"), "w", null, log::add, clock).send(notice);
+
+      Instant end = Instant.parse(posts.get(posts.size() - 1).json().at("/0/endsAt").asText());
+      assertThat(end.isAfter(Instant.now())).isEqualTo(notice == CROWD);
+    }
   }
 
   @Test
@@ -113,7 +143,10 @@ class WebhookTest {
   }
 
   private Webhook webhook(String path) {
-    URI url = URI.create("http://me:SECRET@127.0.0.1:" + server.getAddress().getPort() + path);
-    return new Webhook(url, "w", SIGNER, log::add);
+    return new Webhook(url(path), "w", SIGNER, log::add, InstantSource.system());
+  }
+
+  private URI url(String path) {
+    return URI.create("http://me:SECRET@127.0.0.1:" + server.getAddress().getPort() + path);
   }
 }

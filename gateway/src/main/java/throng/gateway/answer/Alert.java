@@ -8,7 +8,8 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public record Alert(
 
   /** Its states are unknown, so that no client takes it for calm. */
   public static Alert ofEnded(BigDecimal above, boolean withForecast) {
-    Level unknown = new Level(State.UNKNOWN, Estimate.UNKNOWN, null);
+    Level unknown = new Level(State.UNKNOWN, Estimate.UNKNOWN, null, Set.of());
     return new Alert(above, unknown, withForecast ? unknown : null, true);
   }
 
@@ -55,19 +56,37 @@ public record Alert(
     }
   }
 
+  /** Why a count may miss a crowd. A more urgent state does not hide it. */
+  public enum Lack {
+    /** It is not known to be complete, or there is no data. */
+    PHONES,
+    /** Some of the area is excluded, or lies outside the service area. */
+    GROUND;
+
+    @JsonValue
+    String word() {
+      return Ascii.toLowerCase(name());
+    }
+  }
+
   /** The highest estimate of some epochs, and its time if that is known. */
-  public record Level(State state, Estimate estimate, @Nullable Instant time) {
+  public record Level(
+      State state,
+      Estimate estimate,
+      @Nullable Instant time,
+      @JsonInclude(Include.NON_EMPTY) Set<Lack> lacks) {
     public static Level of(Answer answer, BigDecimal threshold) {
       Figure figure = Figure.of(answer);
       Answer.Outlook forecast = answer.forecast();
       return new Level(
           figure.state(threshold),
           figure.estimate,
-          forecast == null ? answer.from() : forecast.peakTime());
+          forecast == null ? answer.from() : forecast.peakTime(),
+          forecast == null ? figure.lacks() : Set.of());
     }
 
-    public Level in(State debounced) {
-      return new Level(debounced, estimate, time);
+    public Level in(State debounced, Set<Lack> debouncedLacks) {
+      return new Level(debounced, estimate, time, debouncedLacks);
     }
   }
 
@@ -134,6 +153,17 @@ public record Alert(
       return unforeseen ? State.UNKNOWN : State.BELOW;
     }
 
+    public Set<Lack> lacks() {
+      Set<Lack> lacks = EnumSet.noneOf(Lack.class);
+      if (!complete || (estimate.equals(Estimate.UNKNOWN) && !excluded)) {
+        lacks.add(Lack.PHONES);
+      }
+      if (excluded || clipped) {
+        lacks.add(Lack.GROUND);
+      }
+      return lacks;
+    }
+
     public boolean isOver(BigDecimal level) {
       return passes(estimate.statedValue(), level);
     }
@@ -150,10 +180,17 @@ public record Alert(
     }
   }
 
-  /** All that an event is sent for, when it changes. A window with no future is calm in that. */
-  public List<State> states() {
+  /** All that an event is sent for, when it changes. */
+  public record States(State present, Set<Lack> lacks, State forecast, boolean ended) {
+    public static final States CALM = new States(State.BELOW, Set.of(), State.BELOW, false);
+    private static final States ENDED = new States(State.UNKNOWN, Set.of(), State.UNKNOWN, true);
+  }
+
+  /** A window with no future is calm in that. */
+  public States states() {
     return ended
-        ? List.of()
-        : List.of(present.state, forecast == null ? State.BELOW : forecast.state);
+        ? States.ENDED
+        : new States(
+            present.state, present.lacks, forecast == null ? State.BELOW : forecast.state, false);
   }
 }

@@ -1,11 +1,18 @@
 package throng.gateway.question;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.zones.TimeZones;
@@ -46,12 +53,29 @@ public record Watch(
     }
     boolean single = given.contains("place") || given.contains("area");
     BigDecimal threshold = above == null ? null : threshold("above", above);
-    return new Watch(
-        single ? single(frame, fields, given.get(0)) : Batch.read(frame, fields),
-        single,
-        threshold,
-        byId,
-        Debounce.read(fields, threshold));
+    Batch batch = single ? single(frame, fields, given.get(0)) : Batch.read(frame, fields);
+    Watch watch = new Watch(batch, single, threshold, byId, Debounce.read(fields, threshold));
+    return threshold != null && given.contains("areas") ? watch.withDistinctIds() : watch;
+  }
+
+  /** An event names only the areas that changed, so no two may have one id. */
+  private Watch withDistinctIds() {
+    List<Batch.Item> given = requireNonNull(batch.listed());
+    Set<String> taken = given.stream().map(Batch.Item::id).collect(toSet());
+    Multiset<String> seen = HashMultiset.create();
+    Map<String, BigDecimal> thresholds = new LinkedHashMap<>(aboveById);
+    List<Batch.Item> items = new ArrayList<>();
+    for (Batch.Item item : given) {
+      String id;
+      int number;
+      do {
+        number = seen.add(item.id(), 1) + 1;
+        id = number == 1 ? item.id() : item.id() + " (" + number + ")";
+      } while (number > 1 && taken.contains(id));
+      thresholds.computeIfAbsent(id, renamed -> aboveById.get(item.id()));
+      items.add(new Batch.Item(item.path(), id, item.name(), item.where(), item.drawn()));
+    }
+    return new Watch(new Batch(items, batch.terms()), single, above, thresholds, debounce);
   }
 
   private static Batch single(ReferenceFrame frame, Fields fields, String field) {

@@ -1,6 +1,5 @@
 package throng.gateway.watch;
 
-import java.util.List;
 import java.util.Map;
 import throng.gateway.answer.Alert;
 
@@ -9,9 +8,7 @@ import throng.gateway.answer.Alert;
  *
  * @param notCalm by {@link Alerts.Found#key}
  */
-record ClientStates(Kind kind, Map<ItemKey, List<Alert.State>> notCalm, Recent recent) {
-  static final List<Alert.State> CALM = List.of(Alert.State.BELOW, Alert.State.BELOW);
-
+record ClientStates(Kind kind, Map<ItemKey, Alert.States> notCalm, Recent recent) {
   /** A client that has been told nothing, and takes every item to be calm. */
   static final ClientStates NEW = new ClientStates(Kind.NEW, Map.of(), Recent.NONE);
 
@@ -26,7 +23,7 @@ record ClientStates(Kind kind, Map<ItemKey, List<Alert.State>> notCalm, Recent r
     UNKNOWN
   }
 
-  static ClientStates of(Map<ItemKey, List<Alert.State>> notCalm, Recent recent) {
+  static ClientStates of(Map<ItemKey, Alert.States> notCalm, Recent recent) {
     return new ClientStates(Kind.KNOWN, notCalm, recent);
   }
 
@@ -45,7 +42,8 @@ record ClientStates(Kind kind, Map<ItemKey, List<Alert.State>> notCalm, Recent r
   }
 
   boolean lacks(Alerts.Found found) {
-    boolean differs = !found.alert().states().equals(notCalm.getOrDefault(found.key(), CALM));
+    boolean differs =
+        !found.alert().states().equals(notCalm.getOrDefault(found.key(), Alert.States.CALM));
     return switch (kind) {
       case NEW -> differs && !found.alert().ended();
       case KNOWN -> differs;

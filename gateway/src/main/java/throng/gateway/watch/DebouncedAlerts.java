@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import throng.gateway.answer.Alert;
@@ -147,25 +148,26 @@ final class DebouncedAlerts {
       ItemKey key = new ItemKey(item.path(), id);
       return present
           .state(key, this::counts)
-          .thenApply(state -> Alert.Level.of(now, above).in(state))
+          .thenApply(decided -> Alert.Level.of(now, above).in(decided.state(), decided.lacks()))
           .thenCompose(
               level ->
                   alerts.window().closed()
                       ? completedFuture(new Alerts.Found(item, id, new Alert(above, level, null)))
                       : forecast
                           .state(key, (epoch, most) -> forecastAsOf(epoch))
-                          .thenCompose(state -> withForecast(level, state)));
+                          .thenCompose(decided -> withForecast(level, decided.state())));
     }
 
     /** Only an alert that is sent needs the newest forecast's figure. */
     CompletableFuture<Alerts.Found> withForecast(Alert.Level level, Alert.State state) {
       Function<Alert.Level, Alerts.Found> found =
           later -> new Alerts.Found(item, id, new Alert(above, level, later));
-      Alerts.Found bare = found.apply(new Alert.Level(state, Estimate.UNKNOWN, null));
+      Alerts.Found bare = found.apply(new Alert.Level(state, Estimate.UNKNOWN, null, Set.of()));
       return before.lacks(bare)
           ? alerts
               .ask(item, alerts.window().predictedPart())
-              .thenApply(later -> found.apply(Alert.Level.of(later.answer(), above).in(state)))
+              .thenApply(
+                  later -> found.apply(Alert.Level.of(later.answer(), above).in(state, Set.of())))
           : completedFuture(bare);
     }
 

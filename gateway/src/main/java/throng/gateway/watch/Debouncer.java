@@ -3,8 +3,12 @@ package throng.gateway.watch;
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import throng.gateway.answer.Alert.Lack;
 import throng.gateway.answer.Alert.State;
 import throng.gateway.question.Debounce;
 
@@ -17,8 +21,8 @@ import throng.gateway.question.Debounce;
  * @param toClear the length of a run that ends {@code above} or {@code possible}
  */
 record Debouncer(int toRaise, int toClear) {
-  /** A state, and how many readings it took to tell. */
-  record Decision(State state, int read) {}
+  /** A state, what its counts lack, and how many readings it took to tell. */
+  record Decision(State state, Set<Lack> lacks, int read) {}
 
   static Debouncer of(Debounce debounce, long strideMillis) {
     int toRaise = readings(debounce.forMillis(), strideMillis);
@@ -40,28 +44,53 @@ record Debouncer(int toRaise, int toClear) {
    * @param reach how many readings there are, of which {@code newestFirst} has the first
    */
   Optional<Decision> decide(List<Reading> newestFirst, int reach) {
-    int read = 0;
-    for (State level : State.values()) {
-      if (level == State.BELOW) {
+    Runs runs = new Runs(newestFirst, reach);
+    State state = State.BELOW;
+    for (State level : EnumSet.complementOf(EnumSet.of(State.BELOW))) {
+      int clear = level.compareTo(State.POSSIBLE) <= 0 ? toClear : toRaise;
+      if (runs.isRaised(each -> each.raises(level), each -> each.clears(level), clear)) {
+        state = level;
         break;
       }
-      // A key that may see less than the whole run must still get its alerts.
-      int raise = Math.min(toRaise, reach);
-      int clear = level.compareTo(State.POSSIBLE) <= 0 ? toClear : toRaise;
-      int raising = 0;
-      int clearing = 0;
-      for (int at = 0; at < reach && clearing < clear; at++) {
-        if (at == newestFirst.size()) {
-          return Optional.empty();
-        }
-        read = Math.max(read, at + 1);
-        raising = newestFirst.get(at).raises(level) ? raising + 1 : 0;
-        clearing = newestFirst.get(at).clears(level) ? clearing + 1 : 0;
-        if (raising == raise) {
-          return Optional.of(new Decision(level, read));
-        }
+    }
+    Set<Lack> lacks = EnumSet.noneOf(Lack.class);
+    for (Lack lack : Lack.values()) {
+      Predicate<Reading> lacking = each -> each.lacks().contains(lack);
+      if (runs.isRaised(lacking, lacking.negate(), toRaise)) {
+        lacks.add(lack);
       }
     }
-    return Optional.of(new Decision(State.BELOW, read));
+    return runs.read > newestFirst.size()
+        ? Optional.empty()
+        : Optional.of(new Decision(state, lacks, runs.read));
+  }
+
+  private final class Runs {
+    final List<Reading> newestFirst;
+    final int reach;
+
+    /** How many readings have been needed, which may be one more than there are. */
+    int read;
+
+    Runs(List<Reading> newestFirst, int reach) {
+      this.newestFirst = newestFirst;
+      this.reach = reach;
+    }
+
+    boolean isRaised(Predicate<Reading> raises, Predicate<Reading> clears, int clear) {
+      // A key that may see less than the whole run must still get its alerts.
+      int raise = Math.min(toRaise, reach);
+      int raising = 0;
+      int clearing = 0;
+      for (int at = 0; at < reach && clearing < clear && raising < raise; at++) {
+        read = Math.max(read, at + 1);
+        if (at == newestFirst.size()) {
+          break;
+        }
+        raising = raises.test(newestFirst.get(at)) ? raising + 1 : 0;
+        clearing = clears.test(newestFirst.get(at)) ? clearing + 1 : 0;
+      }
+      return raising == raise;
+    }
   }
 }

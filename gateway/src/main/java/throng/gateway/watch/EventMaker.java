@@ -40,7 +40,7 @@ import throng.net.MemoryBudget.Reservation;
 /** Works out what a watch sends for one epoch. Use it on the loop. */
 record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) {
 
-  private static final Interner<List<Alert.State>> FEW = Interners.newStrongInterner();
+  private static final Interner<Alert.States> FEW = Interners.newStrongInterner();
 
   CompletableFuture<WatchEvent> make(
       Caller caller, Subscription asked, long epoch, ClientStates before) {
@@ -112,7 +112,7 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
       ClientStates before,
       Recent recent) {
     requireKnownIds(caller, asked.watch(), alerts);
-    Map<ItemKey, List<Alert.State>> states = new HashMap<>();
+    Map<ItemKey, Alert.States> states = new HashMap<>();
     return caller
         .readOn(alerts.size(), () -> changed(alerts, before, states))
         .thenCompose(
@@ -125,11 +125,11 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
 
   /** Those that are news. It also fills in the states that are not calm. */
   private static Map<Batch.Item, Alert> changed(
-      List<Alerts.Found> alerts, ClientStates before, Map<ItemKey, List<Alert.State>> states) {
+      List<Alerts.Found> alerts, ClientStates before, Map<ItemKey, Alert.States> states) {
     Map<Batch.Item, Alert> changed = new LinkedHashMap<>();
     for (Alerts.Found found : alerts) {
-      List<Alert.State> now = found.alert().states();
-      if (!now.equals(ClientStates.CALM)) {
+      Alert.States now = found.alert().states();
+      if (!now.equals(Alert.States.CALM)) {
         states.put(found.key(), FEW.intern(now));
       }
       if (before.lacks(found)) {

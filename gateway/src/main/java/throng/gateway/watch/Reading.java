@@ -3,6 +3,7 @@ package throng.gateway.watch;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import java.math.BigDecimal;
+import java.util.Set;
 import throng.gateway.answer.Alert;
 
 /**
@@ -11,15 +12,16 @@ import throng.gateway.answer.Alert;
  * @param low whether the estimate is at or under the level that clears an alert, or there is none
  * @param trusted whether that shows a crowd to be gone: it is a number, and lacks no phones
  */
-record Reading(Alert.State state, boolean low, boolean trusted) {
+record Reading(Alert.State state, Set<Alert.Lack> lacks, boolean low, boolean trusted) {
   private static final Interner<Reading> FEW = Interners.newStrongInterner();
 
-  static final Reading CALM = FEW.intern(new Reading(Alert.State.BELOW, true, true));
+  static final Reading CALM = FEW.intern(new Reading(Alert.State.BELOW, Set.of(), true, true));
 
   static Reading of(Alert.Figure figure, BigDecimal above, BigDecimal clear) {
     return FEW.intern(
         new Reading(
             figure.state(above),
+            figure.lacks(),
             !figure.isOver(clear),
             figure.complete() && figure.isAtMost(clear)));
   }

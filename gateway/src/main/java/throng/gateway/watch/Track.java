@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.Alert;
 import throng.gateway.question.Debounce;
 import throng.gateway.question.KeyClock;
 import throng.model.Epochs;
@@ -30,7 +29,7 @@ final class Track {
   }
 
   /** A state, and the readings that tell it. */
-  private record Settled(Alert.State state, List<Reading> read, boolean calm) {}
+  private record Settled(Debouncer.Decision decision, List<Reading> read, boolean calm) {}
 
   /** The newest readings, and those that were kept. */
   private record Step(List<Reading> newer, Equivalence.Wrapper<List<Reading>> older) {}
@@ -76,7 +75,7 @@ final class Track {
     return kept ? 0 : Math.min(reach, debouncer.toClear()) - 1;
   }
 
-  CompletableFuture<Alert.State> state(ItemKey key, Source source) {
+  CompletableFuture<Debouncer.Decision> state(ItemKey key, Source source) {
     List<Reading> kept = before.byKey.getOrDefault(key, calm);
     List<Reading> older =
         before.newest == newest || before.newest == newest - stride ? kept : List.of();
@@ -87,7 +86,7 @@ final class Track {
               if (!settled.calm) {
                 used.put(key, settled.read);
               }
-              return settled.state;
+              return settled.decision;
             });
   }
 
@@ -119,7 +118,7 @@ final class Track {
             decision ->
                 distinct.computeIfAbsent(
                     ImmutableList.copyOf(known.subList(0, decision.read())),
-                    read -> new Settled(decision.state(), read, read.equals(calm))))
+                    read -> new Settled(decision, read, read.equals(calm))))
         .orElse(null);
   }
 
