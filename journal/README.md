@@ -189,7 +189,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 ## Bugs
 
-Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The README lists [those that are open](../docs/known-issues.md).
+Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The README lists [those that are open](../README.md#known-issues).
 
 ### The core
 

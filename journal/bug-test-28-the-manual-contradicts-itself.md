@@ -19,7 +19,7 @@ A developer, a model, went through them for 0.6.0, mostly by reading.
 
 | The promise lost | Now |
 |---|---|
-| Ranges around small crowds; late counts and needless shedding under overload; fast clocks in recordings; second cloaks; counting again unaided; removed nodes after a restore | Bugs. Each is fixed, or in the [known issues](../docs/known-issues.md). |
+| Ranges around small crowds; late counts and needless shedding under overload; fast clocks in recordings; second cloaks; counting again unaided; removed nodes after a restore | Bugs. Each is fixed, or in the [known issues](../README.md#known-issues). |
 | Habits and repeated visits; a room inside a named place; regions of under k real phones; two names of one phone; a cut CSV; a crowd's first leaving; losses that nobody can see; answers that earlier releases changed | [Limits](../docs/reference/limits.md), or [given up](review-of-limits-for-0.6.0.md) |
 | `coverage` to 0.02 in every large area | Still weaker. It is part of [test-25](bug-test-25-tests-looser-than-in-0.4.0.md). |
 | Power cuts, and planted bugs | Tested again, in CI |

@@ -155,7 +155,7 @@ Five proxies, 12 storage servers and a gateway share the cores, with 10,000 name
 
 No count failed, and every checked answer was right.
 
-**A cold cluster sheds at this size.** Two runs were whole from their fifth and fourth epochs, and their slowest verdicts took 16 and 22 s. The other [stayed half shed](../docs/known-issues.md) on idle cores.
+**A cold cluster sheds at this size.** Two runs were whole from their fifth and fourth epochs, and their slowest verdicts took 16 and 22 s. The other [stayed half shed](../README.md#known-issues) on idle cores.
 [The journal](a-hundred-million-phones.md) has what stands in the way.
 
 ### A city
@@ -254,5 +254,5 @@ In each run one epoch passed the 5 s that the promise leaves. Later builds, whos
 | Counts that got 503 | Not measured | 0.5% | 3.6% |
 | Wrong answers | Not checked | None of 100 | None of 100 |
 
-Give proxies cores that no other machine shares: starved ones can hold counts up for [most of a minute](../docs/known-issues.md). For 500 million phones we estimate 18 proxies, and have not run that.
+Give proxies cores that no other machine shares: starved ones can hold counts up for [most of a minute](../README.md#known-issues). For 500 million phones we estimate 18 proxies, and have not run that.
 [The journal](where-the-time-goes.md#the-second-round) has each phase.

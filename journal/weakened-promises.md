@@ -1,7 +1,7 @@
 # Promises that were weakened, and which are back
 
 A reading of the history, by a model, found ten places where a promise had been reworded to ask less, between 0.3.0 and `3e19f53`.
-Each was weighed again for 0.4.0. A promise went back if it holds now. If it doesn't, and the brief asks for it, it is among the README's [known issues](../docs/known-issues.md).
+Each was weighed again for 0.4.0. A promise went back if it holds now. If it doesn't, and the brief asks for it, it is among the README's [known issues](../README.md#known-issues).
 
 | | It had been | It became | Now |
 |---|---|---|---|

@@ -17,8 +17,8 @@ class KnownIssuesTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern MARK = Pattern.compile("(?m)^ *@ExpectedToFail\\b[^\"]*\"([^\"]*)");
   private static final Pattern LINK =
-      Pattern.compile("\\[([a-z]+-\\d+)]\\(\\.\\./(journal/bug-[^)]+)\\)");
-  private static final String UNMARKED = "## With no marked test";
+      Pattern.compile("\\[([a-z]+-\\d+)]\\((journal/bug-[^)]+)\\)");
+  private static final String UNMARKED = "### With no marked test";
 
   @Test
   void everyTestThatIsExpectedToFailNamesAKnownIssue() throws IOException {
@@ -30,7 +30,7 @@ class KnownIssuesTest {
         .allSatisfy(
             mark -> {
               assertThat(mark).matches("[a-z]+-\\d+: .+");
-              assertThat(knownIssues).contains("(../journal/bug-" + mark.split(":", 2)[0] + "-");
+              assertThat(knownIssues).contains("(journal/bug-" + mark.split(":", 2)[0] + "-");
             });
   }
 
@@ -51,7 +51,8 @@ class KnownIssuesTest {
   }
 
   private static String knownIssues() throws IOException {
-    return Files.readString(ROOT.resolve("docs/known-issues.md"));
+    String readme = Files.readString(ROOT.resolve("README.md"));
+    return readme.substring(readme.indexOf("## Known issues"));
   }
 
   private static List<String> marks() throws IOException {
