@@ -260,7 +260,8 @@ public final class ProxyCluster {
                         world.signingKey(),
                         new byte[16],
                         new Capacity(
-                            maxHeldBytes,
+                            // Scans get as much again as rows and tables.
+                            2 * maxHeldBytes,
                             maxReports,
                             fewReports,
                             UNPROVED_REPORTS,

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import throng.client.wire.Rows;
 import throng.proxy.decisions.Decision;
 import throng.proxy.holding.ScanRunner.Job;
+import throng.proxy.memory.MemoryAccount.Claim;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.HeldParcel;
 import throng.proxy.wire.ProxyProtocol.TableRequest;
@@ -24,6 +26,7 @@ final class CatchUp {
   private static final int MAX_EPOCHS = 32;
 
   private final int shard;
+  private final BufferPool pool;
   private final BufferPool.Arena arena;
   private final Deque<Missed> missed = new ArrayDeque<>();
 
@@ -37,6 +40,7 @@ final class CatchUp {
   CatchUp(TableRequest copied, BufferPool pool) {
     shard = copied.shard();
     newest = copied.table();
+    this.pool = pool;
     arena = pool.arena();
   }
 
@@ -49,6 +53,10 @@ final class CatchUp {
     Optional<List<HeldParcel>> parcels =
         Optional.ofNullable(reports)
             .filter(held -> decided.base() == newest && kept++ < MAX_EPOCHS)
+            .filter(
+                held ->
+                    pool.fitsArena(
+                        Claim.PARCELS, (long) held.shards().get(shard).rows() * Rows.BYTES))
             .flatMap(held -> held.shards().get(shard).asOf(decided.parcels()));
     newest = parcels.isPresent() ? decided.table() : Decision.NONE;
     parcels.ifPresent(
@@ -80,7 +88,7 @@ final class CatchUp {
     return runner
         .run(next.terms, List.of(job), false)
         .whenComplete((output, failure) -> table.release())
-        .thenApply(output -> completedFuture(output.shards().get(0).table()))
+        .thenApply(output -> completedFuture(ScanRunner.made(output, shard).table()))
         .thenCompose(made -> replay(new TableRef(next.decided.table(), made), runner, store));
   }
 

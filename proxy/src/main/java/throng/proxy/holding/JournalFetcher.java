@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.Decision;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Claim;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.Journal;
@@ -75,6 +77,12 @@ final class JournalFetcher {
     List.copyOf(awaited.get(shard)).forEach(journal -> journal.complete(Optional.empty()));
   }
 
+  /** Following it may add an entry for each five of its longs. */
+  private boolean fits(long longs) {
+    return pool.account()
+        .fits(Claim.JOURNAL, longs * Long.BYTES + longs / 5 * MemoryAccount.TABLE_BYTES_A_PHONE);
+  }
+
   private void ask(
       String tallier,
       long epoch,
@@ -89,7 +97,7 @@ final class JournalFetcher {
     loop.when(
         peers.call(tallier, JournalProtocol.FETCH, new PageRequest(epoch, table, journal.size())),
         page -> {
-          if (result.isDone() || page.longs().length == 0) {
+          if (result.isDone() || page.longs().length == 0 || !fits(page.size())) {
             result.complete(Optional.empty());
             return;
           }

@@ -17,8 +17,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import throng.proxy.memory.MemoryAccount.Claim;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
+import throng.proxy.phones.BufferPool;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Mirror;
@@ -31,11 +33,13 @@ final class ParcelFetcher {
   private final HeldEpoch reports;
   private final PeerClient peers;
   private final Stragglers stragglers;
+  private final BufferPool pool;
   private final Map<Fetch, CompletableFuture<Void>> fetches = new HashMap<>();
 
   private record Fetch(String source, List<Integer> shards) {}
 
-  ParcelFetcher(HeldEpoch reports, PeerClient peers, Stragglers stragglers) {
+  ParcelFetcher(HeldEpoch reports, PeerClient peers, Stragglers stragglers, BufferPool pool) {
+    this.pool = pool;
     this.reports = reports;
     this.peers = peers;
     this.stragglers = stragglers;
@@ -134,8 +138,11 @@ final class ParcelFetcher {
               if (reports.isReleased()) {
                 return CompletableFuture.<Void>completedFuture(null);
               }
-              batch.parcels().forEach(reports::add);
               long length = batch.parcels().stream().mapToLong(each -> each.rows().length).sum();
+              if (!pool.fitsArena(Claim.PARCELS, length)) {
+                throw ScanRunner.noRoom("those parcels");
+              }
+              batch.parcels().forEach(reports::add);
               return length < ProxyProtocol.PULL_BYTES
                   ? CompletableFuture.<Void>completedFuture(null)
                   : pull(

@@ -10,9 +10,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.net.CallException;
 import throng.net.loop.Loop;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.PastShares;
@@ -26,10 +29,15 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
 /**
  * Carries one phone table from a proxy to another, in parts.
  *
+ * @param room whether a table of so many bytes may be taken over
  * @param onKept hears which shares of phones the table has kept, before the table is used
  */
 record TableCopier(
-    Loop loop, PeerClient peers, BufferPool pool, Consumer<Map<Long, Integer>> onKept) {
+    Loop loop,
+    PeerClient peers,
+    BufferPool pool,
+    LongPredicate room,
+    Consumer<Map<Long, Integer>> onKept) {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
   private static final int BYTES_A_CALL = 1 << 20;
 
@@ -41,8 +49,9 @@ record TableCopier(
    *
    * @param table the caller's to free; null if nobody gave it
    * @param unanswered the proxies that have not said that they lack it
+   * @param full whether this proxy has no room for it
    */
-  record Copy(@Nullable PhoneTable table, List<String> unanswered) {}
+  record Copy(@Nullable PhoneTable table, List<String> unanswered, boolean full) {}
 
   /** Those of a table that have come. */
   private static final class Pieces {
@@ -50,16 +59,18 @@ record TableCopier(
     final Visits.Copy visits = new Visits.Copy();
     final List<long[]> sums = new ArrayList<>();
     final List<long[]> flows = new ArrayList<>();
+    long phones;
+    boolean full;
   }
 
   /** Asks each source in turn, until one has the table or it is no longer {@code wanted}. */
   CompletableFuture<Copy> copy(TableRequest request, List<String> sources, BooleanSupplier wanted) {
-    CompletableFuture<Copy> result = completedFuture(new Copy(null, List.of()));
+    CompletableFuture<Copy> result = completedFuture(new Copy(null, List.of(), false));
     for (String source : sources) {
       result =
           result.thenCompose(
               sofar ->
-                  sofar.table == null
+                  sofar.table == null && !sofar.full
                       ? copy(request, source, sofar, wanted)
                       : completedFuture(sofar));
     }
@@ -68,11 +79,12 @@ record TableCopier(
 
   private CompletableFuture<Copy> copy(
       TableRequest request, String source, Copy sofar, BooleanSupplier wanted) {
-    BufferPool.Arena arena = pool.arena();
+    BufferPool.Arena arena = pool.arena(Use.COPIES);
+    Pieces pieces = new Pieces();
     // One that is silent is passed over, but a copy that has begun outlasts a busy moment.
     CompletableFuture<Optional<PhoneTable>> copied =
         peers.up(source)
-            ? copyParts(source, request, new Pieces(), arena, wanted)
+            ? copyParts(source, request, pieces, arena, wanted)
             : unavailable(source + " is silent");
     return copied.handle(
         (table, failure) -> {
@@ -82,9 +94,9 @@ record TableCopier(
           }
           if (failure != null || table.isEmpty()) {
             arena.release();
-            return new Copy(null, unanswered);
+            return new Copy(null, unanswered, pieces.full);
           }
-          return new Copy(table.get(), unanswered);
+          return new Copy(table.get(), unanswered, false);
         });
   }
 
@@ -97,6 +109,10 @@ record TableCopier(
     if (!wanted.getAsBoolean()) {
       return unavailable("that table is no longer wanted");
     }
+    sofar.full = !room.test(sofar.phones * MemoryAccount.TABLE_BYTES_A_PHONE);
+    if (sofar.full) {
+      return unavailable("there is no room for that table");
+    }
     return peers
         .work(source, ProxyProtocol.FETCH_TABLE, request)
         .thenCompose(
@@ -106,6 +122,9 @@ record TableCopier(
               }
               part.chunks()
                   .forEach(bytes -> sofar.chunks.add(arena.allocate(bytes.length).put(0, bytes)));
+              sofar.phones +=
+                  part.chunks().stream().mapToLong(bytes -> bytes.length).sum()
+                      / TableImage.PHONE_BYTES;
               part.visits().forEach(sofar.visits::add);
               sofar.sums.addAll(part.sums());
               sofar.flows.addAll(part.flows());

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.model.Node;
@@ -20,6 +21,8 @@ import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.Decision;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Claim;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.PhoneTable;
@@ -30,7 +33,8 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
 /**
  * Gets the phone tables that this proxy should have and lacks, and serves its own. It should have a
  * shard's if the last decision names it, if feeds send that shard to it, or if a sealer asks. It
- * copies them one at a time, in a race with a {@link TableRebuild} where there can be one.
+ * copies them one at a time, in a race with a {@link TableRebuild} where there can be one, and only
+ * while they fit.
  */
 final class TableFetcher {
   static final long RETRY_MILLIS = 250;
@@ -60,6 +64,7 @@ final class TableFetcher {
   private @Nullable TableRebuild rebuild;
   private @Nullable CatchUp catchUp;
   private boolean fetching;
+  private boolean lackedRoom;
   private int turn;
 
   TableFetcher(
@@ -71,10 +76,10 @@ final class TableFetcher {
     this.runner = runner;
     this.peers = peers;
     this.tables = tables;
-    copier = new TableCopier(context.loop(), peers, pool, runner::onCopied);
+    copier = new TableCopier(context.loop(), peers, pool, this::hasRoomFor, runner::onCopied);
     self = context.self().name();
     loop = context.loop();
-    loans = new TableLoans(loop, tables);
+    loans = new TableLoans(loop, tables, pool);
     context.router().on(ProxyProtocol.FETCH_TABLE, this::serve);
   }
 
@@ -131,6 +136,50 @@ final class TableFetcher {
   /** How many tables it has yet to fetch. */
   long lacking() {
     return IntStream.range(0, Shards.COUNT).filter(this::lacks).count();
+  }
+
+  /** How many tables it will have once it has fetched those. */
+  int wanted() {
+    return (int) IntStream.range(0, Shards.COUNT).filter(this::wants).count();
+  }
+
+  /** How many times its present phones those will have, going by what the last decision counted. */
+  double growth() {
+    return (double) counted(this::wants) / Math.max(1, counted(tables::has));
+  }
+
+  /** Whether the table that it last tried to fetch did not fit. */
+  boolean lacksRoom() {
+    return lackedRoom && lacking() > 0;
+  }
+
+  private boolean wants(int shard) {
+    return tables.has(shard) || lacks(shard);
+  }
+
+  /** A shard in which none were counted still has a table, so each has one more. */
+  private long counted(IntPredicate some) {
+    Decision last = decision;
+    return IntStream.range(0, Shards.COUNT)
+        .filter(some)
+        .mapToLong(shard -> last == null ? 1 : last.shards().get(shard).phones() + 1L)
+        .sum();
+  }
+
+  /**
+   * A table of which so many bytes have come is taken to be no smaller than the others. Visitors
+   * may pass their room by half, since the next epoch then counts them afresh.
+   */
+  private boolean hasRoomFor(long bytes) {
+    MemoryAccount account = copier.pool().account();
+    long table = Math.max(bytes, tables.meanBytes(account));
+    boolean fits =
+        account.fitsTables(table)
+            && account.fits(Claim.TAKEOVER, 2 * table - bytes)
+            && copier.pool().fitsArena(Claim.TAKEOVER, table - bytes)
+            && LongStream.of(tables.visitorBytes()).sum() / 3 * 2 <= account.mostForVisitors();
+    lackedRoom = !fits;
+    return fits;
   }
 
   void poll() {

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
+import throng.proxy.memory.MemoryAccount.Claim;
+import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.PastShares;
 import throng.proxy.phones.TableImage;
 import throng.proxy.wire.ProxyProtocol.TablePart;
@@ -19,6 +21,7 @@ final class TableLoans {
 
   private final Loop loop;
   private final TableStore tables;
+  private final BufferPool pool;
   private final Map<Long, Loan> byName = new HashMap<>();
 
   private static final class Loan {
@@ -31,7 +34,8 @@ final class TableLoans {
     }
   }
 
-  TableLoans(Loop loop, TableStore tables) {
+  TableLoans(Loop loop, TableStore tables, BufferPool pool) {
+    this.pool = pool;
     this.loop = loop;
     this.tables = tables;
   }
@@ -54,6 +58,9 @@ final class TableLoans {
   }
 
   private Loan lend(TableRef ref) {
+    if (!pool.fitsArena(Claim.LOAN, tables.meanBytes(pool.account()))) {
+      throw ScanRunner.noRoom("a copy of that table");
+    }
     Loan loan =
         new Loan(TableRef.inTurn(List.of(ref), () -> loop.offload(ref.table.join()::image)));
     byName.put(ref.name, loan);

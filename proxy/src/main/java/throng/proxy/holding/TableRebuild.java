@@ -105,7 +105,9 @@ final class TableRebuild {
         copier.copy(request, sources, () -> pending.contains(shard)),
         copy -> {
           PhoneTable table = copy.table();
+          // The sealer waits for a rebuild, and only the next epoch can make room.
           if (table == null
+              && !copy.full()
               && pending.contains(shard)
               && !isHere(shard)
               && copy.unanswered().stream().anyMatch(peers::inContact)) {

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.proxy.decisions.Decision;
 import throng.proxy.flows.ShardLegs;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.TableSize;
 
@@ -65,6 +67,15 @@ final class TableStore {
 
   int count() {
     return (int) Arrays.stream(tables).filter(Objects::nonNull).count();
+  }
+
+  boolean has(int shard) {
+    return tables[shard] != null;
+  }
+
+  /** About what one table takes, since a keyed hash deals the phones out. */
+  long meanBytes(MemoryAccount account) {
+    return account.bytes(Use.TABLES) / Math.max(1, count());
   }
 
   /** With what flows keep on the heap, which shares their allowance. */

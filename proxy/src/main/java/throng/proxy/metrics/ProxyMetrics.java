@@ -10,6 +10,8 @@ import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol.Lateness;
 import throng.client.wire.Receipt;
 import throng.client.wire.Rows;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Use;
 
 /** A proxy's metrics. They are totals, never about a phone or a place. */
 public final class ProxyMetrics {
@@ -46,6 +48,24 @@ public final class ProxyMetrics {
         .name(name)
         .help(help)
         .callback(gauge -> gauge.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  public void memory(MemoryAccount account) {
+    gauge(
+        "throng_memory_limit_bytes",
+        "What rows, tables and scans may take beside the heap",
+        account::limit);
+    GaugeWithCallback.builder()
+        .name("throng_memory_bytes")
+        .help("What they take of that")
+        .labelNames("use")
+        .callback(
+            gauge -> {
+              for (Use use : Use.values()) {
+                gauge.call((double) account.bytes(use), use.name().toLowerCase(Locale.ROOT));
+              }
+            })
         .register(registry);
   }
 

@@ -1,7 +1,6 @@
 package throng.proxy.phones;
 
 import static throng.proxy.phones.PhoneEntries.POSITION;
-import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.TIMES;
 import static throng.proxy.phones.Standing.has;
 
@@ -67,7 +66,7 @@ final class CarriedPhones {
   }
 
   private void add(ScanSums sums, PhoneEntries entries, int slot) {
-    long standing = entries.word(slot, STANDING);
+    long standing = entries.countedStanding(slot);
     TileSum side = sums.carried.get(ScanSums.side(standing));
     if (has(standing, Standing.IN_CELL)) {
       side.addTo(CellTally.tile(positions.grid(), standing & Standing.KEY), 1);

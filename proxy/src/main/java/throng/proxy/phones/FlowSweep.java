@@ -16,6 +16,7 @@ import throng.proxy.flows.Fix;
 import throng.proxy.flows.ShardFlows;
 import throng.proxy.flows.ShardLegs;
 import throng.proxy.flows.StayRule;
+import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.places.WatchedPhone;
 
 /**
@@ -40,7 +41,7 @@ final class FlowSweep {
 
   private FlowSweep(ShardFlows flows, BufferPool pool) {
     this.flows = flows;
-    stays = new Pages(pool);
+    stays = new Pages(pool, Use.TABLES);
   }
 
   ShardLegs legs() {

@@ -10,6 +10,7 @@ import static throng.proxy.phones.PhoneEntries.WORDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.places.WatchedPhone;
 
 /**
@@ -42,7 +43,7 @@ final class PendingReports {
 
   PendingReports(PhoneEntries entries, BufferPool pool) {
     this.entries = entries;
-    reports = new Pages(pool);
+    reports = new Pages(pool, Use.TABLES);
   }
 
   /** Takes what a {@link JournalWriter} wrote of some parcels, which are in their order. */

@@ -3,7 +3,6 @@ package throng.proxy.phones;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.PhoneEntries.MOTION;
 import static throng.proxy.phones.PhoneEntries.POSITION;
-import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.Standing.has;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -49,7 +48,7 @@ final class QuietGrounds {
                 doubt.sender(), byGroup.computeIfAbsent(doubt.group(), unused -> new TileSum())));
     for (int slot = 0; slot < entries.size(); slot++) {
       TileSum sum = bySender.get(high(entries.word(slot, MOTION)));
-      long standing = entries.word(slot, STANDING);
+      long standing = entries.countedStanding(slot);
       if (sum != null && has(standing, Standing.IN_CELL)) {
         sum.addTo(CellTally.tile(positions.grid(), standing & Standing.KEY), 1);
       } else if (sum != null && has(standing, Standing.UNPLACED)) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
 
@@ -37,7 +38,7 @@ public record TableImage(
   /** Of the table from which a draft was begun, if there is one. */
   static TableImage of(
       PhoneTable.State state, PhoneEntries entries, @Nullable Draft draft, BufferPool pool) {
-    BufferPool.Arena arena = pool.arena();
+    BufferPool.Arena arena = pool.arena(Use.COPIES);
     List<ByteBuffer> chunks = new ArrayList<>();
     int size = draft == null ? entries.size() : draft.baseSize();
     long[] words = new long[Math.min(size, CHUNK_PHONES) * WORDS];

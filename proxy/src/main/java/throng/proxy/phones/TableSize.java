@@ -19,6 +19,11 @@ public record TableSize(long phones, long needed, long room) {
     return new TableSize(phones + other.phones, needed + other.needed, room + other.room);
   }
 
+  public TableSize times(double factor) {
+    return new TableSize(
+        (long) (phones * factor), (long) (needed * factor), (long) (room * factor));
+  }
+
   /** How many parts of that room they must give up, to stay within so many phones. */
   public int crowding(long mostPhones) {
     long excess = Longs.constrainToRange(needed + room - mostPhones, 0, room);

@@ -9,9 +9,27 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Claim;
+import throng.proxy.memory.MemoryAccount.Use;
 
 class BufferPoolTest {
   private record Epoch(BufferPool.Arena arena, List<ByteBuffer> given, List<ByteBuffer> kept) {}
+
+  @Test
+  void pagesThatAScanHasGivenBackServeRowsAgain() {
+    int limit = 64 * BufferPool.SLAB_BYTES;
+    BufferPool pool = new BufferPool(new MemoryAccount(limit), Runnable::run);
+    Pages undoLog = new Pages(pool, Use.SCANS);
+    undoLog.reserve(limit / 4 * 3 / Long.BYTES);
+    assertThat(pool.fitsArena(Claim.REPORTS, limit / 2)).isFalse();
+
+    undoLog.trim(0);
+
+    assertThat(pool.fitsArena(Claim.REPORTS, limit / 2)).isTrue();
+    pool.arena().allocate(BufferPool.SLAB_BYTES);
+    assertThat(pool.size()).isLessThanOrEqualTo(limit);
+  }
 
   @Test
   void bytesStayAsTheyWereWhileOtherArenasComeAndGo() {

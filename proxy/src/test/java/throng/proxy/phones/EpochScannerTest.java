@@ -1,6 +1,7 @@
 package throng.proxy.phones;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,8 @@ import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
@@ -117,6 +121,61 @@ class EpochScannerTest {
         true);
 
     assertThat(pool.usedBytes()).isBetween(150L * phones.length, 200L * phones.length);
+  }
+
+  @Test
+  void sheddingTakesNoUndoLog() {
+    PhoneTable full = scan(1000, Shedding.ALL, null, movers(50_000));
+    full.keep();
+    long before = pool.usedBytes();
+
+    PhoneTable shed = scan(1001, Shedding.ALL / 100, full, List.of());
+
+    assertThat(pool.usedBytes() - before).isLessThan(before / 20);
+    shed.keep();
+    assertThat(pool.usedBytes()).isLessThan(before / 20);
+  }
+
+  @Test
+  void aPhoneTakesWhatTheAccountsLimitAllowsIt() {
+    // So many fill an index.
+    int phones = (1 << 16) - PhoneBatch.SIZE;
+    PhoneTable table = scan(1000, Shedding.ALL, null, movers(phones));
+    table.keep();
+    assertThat(pool.usedBytes())
+        .isCloseTo((long) phones * MemoryAccount.TABLE_BYTES_A_PHONE, withinPercentage(1));
+
+    scan(1001, Shedding.ALL, table, List.of());
+
+    assertThat(pool.account().bytes(Use.SCANS))
+        .isBetween(0L, phones * (MemoryAccount.SCAN_BYTES_A_PHONE + 1L));
+  }
+
+  private PhoneTable scan(long epoch, int admitted, PhoneTable base, List<HeldParcel> parcels) {
+    ScanContext context =
+        new ScanContext(
+            new Terms(epoch, RULES, 1, admitted, new int[0]), PARAMETERS.epochs(), GEOGRAPHY);
+    return scanner
+        .scan(context, List.of(new EpochScanner.Input(SHARD, base, parcels)), true)
+        .shards()
+        .get(0)
+        .table();
+  }
+
+  private static List<HeldParcel> movers(int count) {
+    PrimitiveIterator.OfLong phones =
+        new Random(1).longs().filter(phone -> Shards.of(phone) == SHARD).iterator();
+    List<HeldParcel> parcels = new ArrayList<>();
+    for (int left = count; left > 0; left -= Parcel.MAX_ROWS) {
+      Rows rows = new Rows(new byte[Math.min(left, Parcel.MAX_ROWS) * Rows.BYTES]);
+      for (int row = 0; row < rows.size(); row++) {
+        rows.set(row, phones.nextLong(), 450_500_000, 100_500_000, 200, 0, 0);
+      }
+      parcels.add(
+          new HeldParcel(
+              FEED, parcels.size(), ByteBuffer.wrap(rows.bytes()).order(ByteOrder.LITTLE_ENDIAN)));
+    }
+    return parcels;
   }
 
   /** Times are whole seconds, so that many are equal. */

@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsExceptio
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.proxy.memory.MemoryAccount.Use;
 
 /** Pages go by address, so only their own checks keep a wrong index from other memory. */
 class PagesTest {
-  private final Pages pages = new Pages(new BufferPool(Runnable::run));
+  private final Pages pages = new Pages(new BufferPool(Runnable::run), Use.TABLES);
 
   @ParameterizedTest
   @ValueSource(ints = {128, 2048, 4096, 3 * 4096})

@@ -29,6 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import throng.client.Verdict;
 import throng.proxy.flows.ShardFlows;
 import throng.proxy.flows.ShardLegs;
+import throng.proxy.memory.MemoryAccount;
+import throng.proxy.memory.MemoryAccount.Claim;
+import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.places.PlaceTally;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.SenderCount;
@@ -42,7 +45,7 @@ import throng.proxy.wire.SenderCount;
 class SameBytesTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final BufferPool pool = new BufferPool(Runnable::run);
+  private final BufferPool pool = new BufferPool(new MemoryAccount(1L << 40), Runnable::run);
   private final EpochScanner scanner = new EpochScanner(pool);
   private final List<PlainTable> reference =
       IntStream.range(0, SHARDS).mapToObj(PlainTable::new).toList();
@@ -59,6 +62,9 @@ class SameBytesTest {
 
   /** Of early passes that are cut short. */
   private final Random stops = new Random(1);
+
+  /** Of scans that run out of room. */
+  private final Random squeezes = new Random(2);
 
   private Random random;
   private RandomEpochs epochs;
@@ -147,6 +153,7 @@ class SameBytesTest {
       }
     }
     perhapsLose(tables, task, context);
+    perhapsRunOutOfRoom(inputs(tables, task, parcels::get), context);
     boolean tally = holder == 0 || random.nextInt(3) > 0;
     EpochScanner.Output found = scanner.scan(context, inputs(tables, task, parcels::get), tally);
     perhapsLose(tables, task, context);
@@ -240,6 +247,29 @@ class SameBytesTest {
           .shards()
           .forEach(shard -> shard.table().free());
     }
+  }
+
+  /** Leaves so little room that a scan stops at any of its steps. */
+  private void perhapsRunOutOfRoom(List<EpochScanner.Input> inputs, ScanContext context) {
+    if (squeezes.nextInt(5) > 0) {
+      return;
+    }
+    boolean early = squeezes.nextBoolean() && inputs.stream().allMatch(each -> each.base() != null);
+    long phones =
+        1 + inputs.stream().mapToLong(each -> reference.get(each.shard()).size()).max().orElse(0);
+    long room = squeezes.nextLong(phones << squeezes.nextInt(4, 9));
+    MemoryAccount account = pool.account();
+    long taken = 0;
+    for (long step = 1L << 40; step > 0; step /= 2) {
+      taken += account.fits(early ? Claim.EARLY_SCAN : Claim.TALLY, room + taken + step) ? step : 0;
+    }
+    account.add(Use.COPIES, taken);
+    if (early) {
+      scanner.prepare(context, inputs, 0, true);
+    } else {
+      scanner.scan(context, inputs, true).shards().forEach(shard -> shard.table().free());
+    }
+    account.add(Use.COPIES, -taken);
   }
 
   private static List<EpochScanner.Input> inputs(

@@ -1,0 +1,151 @@
+package throng.proxy.memory;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+import throng.client.wire.Rows;
+
+/**
+ * What a proxy's rows, tables and scans take of its memory, and how much more each kind of work may
+ * take. Work asks before each step that allocates, and is shed, refused or put off if that does not
+ * fit. Any thread may use it. See {@code journal/one-account-of-memory.md}.
+ */
+public final class MemoryAccount {
+  /** An entry, and its place in an index that is as full as it gets. */
+  public static final int TABLE_BYTES_A_PHONE = 72;
+
+  /** What an undo log and a tally's changes take for a phone that is settled in full. */
+  public static final int SCAN_BYTES_A_PHONE = 96;
+
+  /** A scan's link from one row of a phone to the next. */
+  public static final int SCAN_BYTES_A_ROW = Long.BYTES;
+
+  /** One is open, one is being sealed, and a standby may still scan the one before. */
+  private static final int EPOCHS_OF_ROWS = 3;
+
+  /** What the memory holds. */
+  public enum Use {
+    ROWS,
+    TABLES,
+
+    /** Undo logs, links between rows, and changes of tallies. */
+    SCANS,
+    JOURNALS,
+
+    /** Tables on their way to or from another proxy. */
+    COPIES
+  }
+
+  /**
+   * Work that asks for memory. Each may fill the account up to so many sixteenths, so what can best
+   * be done without stops first.
+   */
+  public enum Claim {
+    /** The tally does what is left. */
+    EARLY_SCAN(10),
+
+    /** The standby scans instead. */
+    JOURNAL(14),
+
+    /** The feed is told {@code overloaded}. */
+    REPORTS(15),
+
+    /** The epoch sheds more phones. */
+    TALLY(15),
+
+    /** The same with fewer phones, which may be all that can make room. */
+    SECOND_TALLY(16),
+
+    /** Parcels that have a receipt, and that this proxy lacks. The sealer tries again. */
+    PARCELS(16),
+
+    /** The table is copied from its tallier, once that fits. */
+    STANDBY_SCAN(16),
+
+    /** A table for another proxy, which asks again. */
+    LOAN(16),
+
+    /** A table from another proxy. Phones are shed until it fits. */
+    TAKEOVER(16);
+
+    private final int sixteenths;
+
+    Claim(int sixteenths) {
+      this.sixteenths = sixteenths;
+    }
+  }
+
+  private final long limit;
+  private final AtomicLongArray bytes = new AtomicLongArray(Use.values().length);
+
+  public MemoryAccount(long limit) {
+    this.limit = limit;
+  }
+
+  /** The limit beside a heap of some size. The last fifth as much is left to the network. */
+  public static long limitBeside(long heapBytes) {
+    return heapBytes / 5 * 4;
+  }
+
+  public long limit() {
+    return limit;
+  }
+
+  /** Notes memory that is taken, or given back if it is negative. */
+  public void add(Use use, long more) {
+    bytes.addAndGet(use.ordinal(), more);
+  }
+
+  public long bytes(Use use) {
+    return bytes.get(use.ordinal());
+  }
+
+  public long bytes() {
+    long sum = 0;
+    for (int use = 0; use < bytes.length(); use++) {
+      sum += bytes.get(use);
+    }
+    return sum;
+  }
+
+  /** Whether some work may take so many more bytes. */
+  public boolean fits(Claim claim, long more) {
+    boolean ofRows = claim == Claim.REPORTS || claim == Claim.PARCELS;
+    long keptForRows = ofRows ? 0 : Math.max(0, leastForRows() - bytes(Use.ROWS));
+    return bytes() + keptForRows + more <= most(claim);
+  }
+
+  /** Whether the tables may grow by so many bytes in a takeover, and leave room to be scanned. */
+  public boolean fitsTables(long more) {
+    return bytes(Use.TABLES) + more <= mostForTables();
+  }
+
+  public long mostForTables() {
+    return limit / 2;
+  }
+
+  /** How many reports an epoch may have, second copies included. */
+  public long reports() {
+    return leastForRows() / (EPOCHS_OF_ROWS * Rows.BYTES + SCAN_BYTES_A_ROW);
+  }
+
+  /** How many phones its tables may have, so that one tally can settle them all. */
+  public long phones() {
+    return (most(Claim.TALLY) - leastForRows()) / (TABLE_BYTES_A_PHONE + SCAN_BYTES_A_PHONE);
+  }
+
+  /**
+   * What named places' visitors and flows may keep on the heap, which is a quarter of that. Once an
+   * hour they are all copied, and another proxy's loss brings more.
+   */
+  public long mostForVisitors() {
+    return limit / 16 * 5;
+  }
+
+  private long most(Claim claim) {
+    return limit / 16 * claim.sixteenths;
+  }
+
+  /** Tables shrink only in a scan, and an epoch without rows has none. So rows always have this. */
+  private long leastForRows() {
+    return limit / 5;
+  }
+}

@@ -1,0 +1,5 @@
+/** The one account of a proxy's memory, from which its limits follow. */
+@NullMarked
+package throng.proxy.memory;
+
+import org.jspecify.annotations.NullMarked;
