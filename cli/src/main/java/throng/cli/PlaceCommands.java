@@ -29,6 +29,7 @@ import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Place;
+import throng.model.PlaceSheet;
 import throng.model.flows.FlowSettings;
 
 /** {@code throng place}. */
@@ -39,6 +40,7 @@ import throng.model.flows.FlowSettings;
       PlaceCommands.Add.class,
       PlaceCommands.Retire.class,
       PlaceCommands.Flows.class,
+      PlaceCommands.GiveUp.class,
       PlaceCommands.Show.class
     })
 final class PlaceCommands {
@@ -127,6 +129,23 @@ final class PlaceCommands {
         Catalog catalog = new FlowAdmin(admin).mark(chosen, !off);
         System.out.println(ZoneCommands.text(catalog));
         ZoneCommands.noteIfOff(catalog);
+      }
+    }
+  }
+
+  @Command(
+      name = "give-up",
+      description =
+          "Give up the places whose outlines are lost, for good, so that the others are counted again.")
+  static final class GiveUp extends ClusterCommand {
+    @Override
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        int places = new PlaceAdmin(admin).giveUp().stream().mapToInt(PlaceSheet::places).sum();
+        System.out.println(
+            "Gave up "
+                + places
+                + " places. 'throng place list' shows those that are left; add the others again.");
       }
     }
   }

@@ -25,7 +25,10 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.util.GeometricShapeFactory;
 import throng.index.area.GeoJson;
 import throng.model.Digest;
+import throng.model.PlaceSheet;
+import throng.net.Settings;
 import throng.net.tls.Credentials;
+import throng.protocol.sheets.SheetFolder;
 import throng.proxy.publishing.RollbackGuard;
 
 /** {@code backup} and {@code restore}, on hours of twelve epochs. */
@@ -148,6 +151,54 @@ class BackupIT {
     assertThat(countSquare(8)).isEqualTo(answer);
     assertThat(countSquare(11).at("/people/count").asInt()).isGreaterThan(Crowd.LARGE / 2);
     assertThat(throng.ok("place", "list", "--dir", OPERATOR).out()).isEqualTo(listed);
+  }
+
+  @Test
+  void aBackupKeepsSheetsTwiceAndOneThatIsLostCanBeGivenUp() throws Exception {
+    feed(0, 2);
+    throng.ok("place", "add", detailedPlaces(), "--dir", OPERATOR);
+    feed(2, 9);
+    throng.ok("backup", BACKUP, "--dir", OPERATOR);
+    JsonNode answer = countSquare(8);
+    assertThat(throng.run("place", "give-up", "--dir", DIR).err()).contains("nothing was changed");
+
+    throng.ok("down", "--dir", DIR);
+    empty("");
+    MoreFiles.deleteRecursively(
+        home.resolve(OPERATOR).resolve("places"), RecursiveDeleteOption.ALLOW_INSECURE);
+    List<PlaceSheet> sheets = Settings.read(home.resolve(OPERATOR)).catalog().sheets();
+    for (PlaceSheet sheet : sheets) {
+      Files.write(SheetFolder.in(home.resolve(BACKUP)).file(sheet.digest()), new byte[10]);
+    }
+    Files.delete(
+        new SheetFolder(home.resolve(BACKUP).resolve("places-copy")).file(sheets.get(0).digest()));
+    for (Path node : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
+      serve(node.getFileName().toString());
+    }
+    Installed.await(
+        "it names the remedy",
+        () -> throng.run("status", "--dir", OPERATOR).out().contains("throng place give-up"));
+    Installed.await(
+        "it restores",
+        () ->
+            throng
+                .run("restore", BACKUP, "--partial", "--dir", OPERATOR)
+                .err()
+                .contains("The rest is restored"));
+    Installed.await("it asks", () -> status().contains("throng reopen"));
+
+    assertThat(throng.ok("place", "give-up", "--dir", OPERATOR).out())
+        .contains("Gave up " + sheets.get(0).places() + " places");
+    awaitReady();
+    throng.ok("reopen", "--after", Crowd.epoch(8 * STEP), "--dir", DIR);
+    feed(9, 12);
+    assertThat(countSquare(8)).isEqualTo(answer);
+    assertThat(countSquare(11).at("/people/count").asInt()).isGreaterThan(Crowd.LARGE / 2);
+    assertThat(throng.ok("place", "list", "--dir", OPERATOR).out())
+        .doesNotContain("Ring 1 ")
+        .contains("Ring 60");
+    throng.ok("backup", BACKUP, "--dir", OPERATOR);
+    throng.ok("status", "--scrub", "--dir", DIR);
   }
 
   @Test

@@ -20,6 +20,7 @@ import throng.gateway.read.EpochFrames;
 import throng.gateway.read.ManifestFollower;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.PlaceDirectory;
 import throng.model.Rules;
@@ -34,7 +35,11 @@ public final class NamedPlaces {
   private record Drawing(String shape, Rules rules) {}
 
   /** The epochs {@code [first, end)} of a window that one drawing counts. */
-  private record Stretch(long first, long end, Place place) {}
+  private record Stretch(long first, long end, Place place) {
+    boolean isCounted(Epochs epochs) {
+      return place.countedIn(epochs.slot(first)) && place.countedIn(epochs.slot(end - 1));
+    }
+  }
 
   private final ManifestFollower follower;
 
@@ -55,6 +60,10 @@ public final class NamedPlaces {
       Caller caller, Where.Named named, Window window, EpochFrames.Choice in) {
     List<QuestionPlan.Part> parts = new ArrayList<>();
     for (Stretch each : stretches(find(caller, named.name()), window)) {
+      if (!each.isCounted(follower.frames().epochs())) {
+        // A sheet that it lacks may have another drawing for that time.
+        follower.places().requireUsable();
+      }
       Place place =
           named.standIn() == null || caller.ground().has(each.place) ? each.place : named.standIn();
       Area area = in.firstServing(frame -> area(place, frame));
@@ -118,8 +127,12 @@ public final class NamedPlaces {
 
   /** Each drawing of the place with an id or a name, in order. */
   private List<Place> find(Caller caller, String idOrName) {
-    List<Place> all = directory().find(idOrName);
+    PlaceDirectory known = follower.places().known();
+    List<Place> all = known.find(idOrName);
     List<Place> own = all.stream().filter(caller.ground()::has).toList();
+    if (own.isEmpty()) {
+      follower.places().requireUsable();
+    }
     if (own.size() > 1) {
       throw Problem.invalid("place", PlaceDirectory.whichOf(own));
     }
@@ -129,7 +142,7 @@ public final class NamedPlaces {
           : unknown(idOrName);
     }
     // Another's place is refused later, once the audit log has its bounds.
-    return directory().drawings((own.isEmpty() ? all : own).get(0));
+    return known.drawings((own.isEmpty() ? all : own).get(0));
   }
 
   /** The newest drawing of each place that a caller may ask about, retired or not. */

@@ -145,7 +145,7 @@ final class PlaceSweep {
     final Additions inPhones;
     final @Nullable Zoning zoning;
     final List<Optional<ItemAnswer>> answers;
-    final PlaceDirectory directory = readers.follower().places().directory();
+    final PlaceDirectory directory = readers.follower().places().known();
     final ExcludedShares shares = readers.excluded().get();
     final int history = readers.follower().history();
     final long catalog = readers.follower().catalog().version();

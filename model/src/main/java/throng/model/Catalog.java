@@ -118,6 +118,11 @@ public record Catalog(
     return get(CatalogPart.PLACE_SHEETS).sheets();
   }
 
+  /** The sheets that have not been given up, and which of their places are retired. */
+  public PlaceSheets keptSheets() {
+    return get(CatalogPart.PLACE_SHEETS).without(get(CatalogPart.LOST_SHEETS));
+  }
+
   /** The ids that places have had, those of the sheets too. */
   public IntStream placeIds() {
     return IntStream.concat(
@@ -136,7 +141,8 @@ public record Catalog(
 
   public boolean hasPlacesOf(Catalog other) {
     return places.equals(other.places)
-        && get(CatalogPart.PLACE_SHEETS).equals(other.get(CatalogPart.PLACE_SHEETS));
+        && get(CatalogPart.PLACE_SHEETS).equals(other.get(CatalogPart.PLACE_SHEETS))
+        && get(CatalogPart.LOST_SHEETS).equals(other.get(CatalogPart.LOST_SHEETS));
   }
 
   /** Whether the two differ in their places only after a slot, if at all. */

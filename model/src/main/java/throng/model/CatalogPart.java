@@ -50,6 +50,10 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<PlaceSheets> PLACE_SHEETS =
       new CatalogPart<>("placeSheets", new TypeReference<>() {}, PlaceSheets.NONE);
 
+  /** From cluster version 8, the sheets that no disk had, and that an operator gave up for good. */
+  public static final CatalogPart<List<PlaceSheet>> LOST_SHEETS =
+      new CatalogPart<>("lostSheets", new TypeReference<>() {}, List.of());
+
   /** All ground that was ever excluded, in the order in which it was added. */
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
       new CatalogPart<>("exclusions", new TypeReference<>() {}, List.of());
@@ -108,6 +112,7 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           IDS,
           JSON_OPT_OUT,
           JSON_OPT_OUT_CHOSEN,
+          LOST_SHEETS,
           PLACE_SHEETS);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */

@@ -73,4 +73,8 @@ public record PlaceSheet(Digest digest, int bytes, int firstId, int places, long
   public int lastId() {
     return firstId + places - 1;
   }
+
+  public boolean has(int place) {
+    return firstId <= place && place <= lastId();
+  }
 }

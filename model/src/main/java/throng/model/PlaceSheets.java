@@ -61,6 +61,21 @@ public record PlaceSheets(List<PlaceSheet> sheets, List<Retired> retired) {
         ImmutableList.<Retired>builder().addAll(retired).add(new Retired(place, slot)).build());
   }
 
+  /** As if some sheets had never been added. The others keep their ids. */
+  PlaceSheets without(List<PlaceSheet> lost) {
+    if (lost.isEmpty()) {
+      return this;
+    }
+    return new PlaceSheets(
+        sheets.stream().filter(sheet -> !lost.contains(sheet)).toList(),
+        retired.stream()
+            .filter(
+                each ->
+                    lost.stream()
+                        .noneMatch(sheet -> sheet.has(each.place) && sheets.contains(sheet)))
+            .toList());
+  }
+
   /** How many are not retired. */
   public long counted() {
     return sheets.stream().mapToLong(PlaceSheet::places).sum() - retired.size();

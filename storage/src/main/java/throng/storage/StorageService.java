@@ -38,6 +38,7 @@ import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
 import throng.protocol.TileProtocol;
 import throng.protocol.sheets.SheetFolder;
+import throng.protocol.sheets.SheetLibrary;
 import throng.protocol.sheets.SheetProtocol;
 import throng.protocol.sheets.SheetServer;
 import throng.storage.backup.PendingRestore;
@@ -99,6 +100,7 @@ public final class StorageService implements Service {
   private final PredictionHandler predictions;
   private final SegmentIntake segments;
   private final PendingRestore restore;
+  private final SheetServer sheets;
   private ReplicaAssignment assignment;
   private boolean warmedUp;
 
@@ -116,6 +118,7 @@ public final class StorageService implements Service {
             context.loop(), frames, context.publisherKeys(), store, metrics, this::isConfirmed);
     segments = new SegmentIntake(context.loop(), frames, store);
     restore = new PendingRestore(store.disk());
+    sheets = sheetServer();
     scrubber = new Scrubber(context.loop(), store, writeTimes);
     audit = new FolderAudit(context.loop(), store, scrubber);
     upgrade = new SegmentUpgrade(context.loop(), store.blockStore(), scrubber);
@@ -178,7 +181,8 @@ public final class StorageService implements Service {
                 upgrade.problem(),
                 restore.problem(),
                 manifestRepair.problem(),
-                maintenance.problem())
+                maintenance.problem(),
+                sheets.problem())
             .flatMap(Optional::stream)
             .toList();
     return new NodeStatus(
@@ -210,7 +214,7 @@ public final class StorageService implements Service {
     router.answer(PublishProtocol.EXPIRY, this::makeRoom);
     router.on(ReadProtocol.RELAY, relay -> confirm(writes.relay(relay)));
     router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog)));
-    keepSheets(router);
+    sheets.serve(router, SheetProtocol.READ);
     router.answer(
         PublishProtocol.TIP,
         call ->
@@ -222,15 +226,16 @@ public final class StorageService implements Service {
                 store.prepared().newest()));
   }
 
-  private void keepSheets(Router router) {
+  private SheetServer sheetServer() {
     SheetFolder folder = new SheetFolder(store.disk().folder().root());
-    SheetServer sheets = new SheetServer(context.loop(), folder, store.catalogs()::current);
-    sheets.serve(
-        router,
-        SheetProtocol.READ,
+    return new SheetServer(
+        context.loop(),
+        folder,
+        store.catalogs()::current,
+        new SheetLibrary(context.loop(), context.network(), null, Role.STORAGE),
         bytes -> {
           Digest sheet = Digest.of(bytes);
-          if (!sheets.isNamed(sheet)) {
+          if (!SheetServer.isNamed(store.catalogs().current(), sheet)) {
             throw StorageErrors.unavailable("its catalog names no such sheet of places");
           }
           return store.disk().replace(folder.file(sheet), bytes);
@@ -358,6 +363,7 @@ public final class StorageService implements Service {
     store.disk().retry();
     audit.round();
     forks.round();
+    sheets.poll();
     manifestRepair.run();
     // Until it has caught up, its catalog may be too old to say where anything belongs.
     if (catchUp.problem().isEmpty()) {

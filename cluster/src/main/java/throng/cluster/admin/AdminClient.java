@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +69,7 @@ public final class AdminClient implements Closeable {
   private final StatusCollector statusCollector;
   private final AtomicReference<Catalog> known;
   private volatile @Nullable Catalog live;
+  private volatile boolean learned;
   private volatile List<String> returnedNodes = List.of();
 
   private AdminClient(Path dir, Path folder, ClientEndpoint endpoint, List<Catalog> inFolders) {
@@ -184,6 +186,7 @@ public final class AdminClient implements Closeable {
     Catalog before = known.getAndUpdate(old -> old.version() < catalog.version() ? catalog : old);
     if (before.version() < catalog.version()) {
       ClusterFolder.remember(dir, catalog);
+      learned = true;
     } else if (catalog.protectsMoreThan(before)) {
       signedCatalog.expectRival();
     }
@@ -220,9 +223,9 @@ public final class AdminClient implements Closeable {
     if (new ClusterStatus(members).nodes(Role.STORAGE).stream().anyMatch(Member::ready)) {
       signedCatalog.refresh(this);
     }
-    for (Member proxy : new ClusterStatus(members).nodes(Role.PROXY)) {
-      if (proxy.describe().contains(SheetLibrary.LACKS)) {
-        sheets.handOn(knownCatalog(), proxy.node());
+    for (Member member : members) {
+      if (member.node().role() != Role.GATEWAY && member.describe().contains(SheetLibrary.LACKS)) {
+        sheets.handOn(knownCatalog(), member.node());
       }
     }
     List<Node> nodes = members.stream().map(Member::node).toList();
@@ -420,8 +423,13 @@ public final class AdminClient implements Closeable {
             .formatted(name, nodes.stream().map(Node::name).collect(Collectors.joining(", "))));
   }
 
+  /** A folder that has learned of places also keeps their sheets, since a restore may need them. */
   @Override
   public void close() {
+    if (learned && Files.isWritable(folder)) {
+      learned = false;
+      sheets.keep(knownCatalog());
+    }
     endpoint.close();
   }
 }

@@ -1,8 +1,10 @@
 package throng.cluster.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static throng.model.CatalogPart.PLACE_SHEETS;
 
+import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -12,10 +14,13 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.Digest;
+import throng.model.Node;
 import throng.model.Place;
 import throng.model.PlaceDirectory;
 import throng.model.PlaceSheet;
@@ -149,6 +154,42 @@ public final class PlaceAdmin {
             });
     admin.awaitSpread(catalog, CONCERNED);
     return newest(catalog, name);
+  }
+
+  /** Gives up, for good, the sheets that no node and no disk of a node has, and returns them. */
+  public List<PlaceSheet> giveUp() throws IOException {
+    Catalog catalog = admin.catalog();
+    List<Node> keepers =
+        catalog.nodes().stream().filter(node -> node.role() != Role.GATEWAY).toList();
+    for (Member keeper : admin.ask(keepers)) {
+      checkArgument(
+          keeper.answer() != null,
+          "nothing was changed, since a node that may have the places does not answer: %s. Start it, or remove it if it is gone for good",
+          keeper.describe());
+    }
+    List<PlaceSheet> lost = new ArrayList<>(admin.sheets().missing(catalog));
+    for (Node keeper : keepers) {
+      // A call that merely failed must not pass for a loss.
+      List<Digest> lacking = SheetScrub.lackedBy(admin, keeper).sheets();
+      lost.removeIf(sheet -> !lacking.contains(sheet.digest()));
+    }
+    checkArgument(
+        !lost.isEmpty(), "nothing was changed, since no sheet of places is lost on every node");
+    admin.awaitSpread(
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              draft.set(
+                  CatalogPart.LOST_SHEETS,
+                  ImmutableSet.<PlaceSheet>builder()
+                      .addAll(draft.get(CatalogPart.LOST_SHEETS))
+                      .addAll(lost)
+                      .build()
+                      .asList());
+              return draft;
+            }),
+        CONCERNED);
+    return lost;
   }
 
   private Place newest(Catalog catalog, String name) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import throng.model.Catalog;
@@ -71,22 +72,46 @@ public final class SheetAdmin {
     }
   }
 
+  /** The sheets that neither this folder nor any node that answers has. */
+  List<PlaceSheet> missing(Catalog catalog) throws IOException {
+    return await(() -> library.read(catalog)).missing();
+  }
+
   /** Gives a node what it lacks, as far as this folder or the other nodes have it. */
   void handOn(Catalog catalog, Node node) {
     try {
-      await(() -> library.supply(catalog, node));
+      await(() -> library.supplyAll(catalog, node));
     } catch (IOException unavailable) {
       // Its status goes on saying so.
     }
   }
 
-  /** Makes sure that a backup has a sound copy of each. */
-  public void copyTo(SheetFolder backup, Catalog catalog) throws IOException {
-    for (PlaceSheet sheet : catalog.sheets()) {
-      if (backup.read(sheet.digest()).isEmpty()) {
-        backup.write(await(() -> library.file(catalog, sheet.digest())));
+  /** Makes sure that a backup has two sound copies of each. */
+  public void copyTo(Path backup, Catalog catalog) throws IOException {
+    for (PlaceSheet sheet : catalog.keptSheets().sheets()) {
+      for (SheetFolder copies : SheetFolder.ofBackup(backup)) {
+        if (copies.read(sheet.digest()).isEmpty()) {
+          copies.write(savedOrFetched(backup, catalog, sheet));
+        }
       }
     }
+  }
+
+  /** Whether a backup has a sound copy of each. */
+  public static boolean areIn(Path backup, Catalog catalog) {
+    return catalog.keptSheets().sheets().stream()
+        .allMatch(sheet -> saved(backup, sheet).isPresent());
+  }
+
+  private static Optional<byte[]> saved(Path backup, PlaceSheet sheet) {
+    return SheetFolder.ofBackup(backup).stream()
+        .flatMap(copies -> copies.read(sheet.digest()).stream())
+        .findFirst();
+  }
+
+  private byte[] savedOrFetched(Path backup, Catalog catalog, PlaceSheet sheet) throws IOException {
+    Optional<byte[]> saved = saved(backup, sheet);
+    return saved.isPresent() ? saved.get() : await(() -> library.file(catalog, sheet.digest()));
   }
 
   /**
@@ -94,13 +119,12 @@ public final class SheetAdmin {
    *
    * @return whether any of them then has all
    */
-  public boolean restore(SheetFolder backup, Catalog catalog, List<Node> servers) {
+  public boolean restore(Path backup, Catalog catalog, List<Node> servers) {
     List<Node> working = new ArrayList<>(servers);
     boolean whole = true;
-    for (PlaceSheet sheet : catalog.sheets()) {
+    for (PlaceSheet sheet : catalog.keptSheets().sheets()) {
       try {
-        byte[] saved = backup.read(sheet.digest()).orElse(null);
-        byte[] file = saved != null ? saved : await(() -> library.file(catalog, sheet.digest()));
+        byte[] file = savedOrFetched(backup, catalog, sheet);
         working.removeIf(server -> !takes(server, file));
       } catch (IOException lost) {
         whole = false;

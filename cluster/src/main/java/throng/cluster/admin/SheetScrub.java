@@ -39,16 +39,19 @@ public final class SheetScrub {
     return damaged.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "a sheet of places is damaged or missing on %s, and could not be replaced; restore a backup"
+            "a sheet of places is damaged or missing on %s, and could not be replaced; restore a backup or, if no copy is left, run 'throng place give-up'"
                 .formatted(String.join(", ", damaged)));
   }
 
   private static boolean isSound(AdminClient admin, Node node) throws IOException {
+    return lackedBy(admin, node).sheets().isEmpty();
+  }
+
+  /** What a node lacks once it has read all of its sheets back. */
+  static SheetProtocol.Lacking lackedBy(AdminClient admin, Node node) throws IOException {
     try {
       return AdminClient.await(
-              admin.endpoint().network().call(node, SheetProtocol.SCRUB, Empty.VALUE, CALL_MILLIS))
-          .sheets()
-          .isEmpty();
+          admin.endpoint().network().call(node, SheetProtocol.SCRUB, Empty.VALUE, CALL_MILLIS));
     } catch (CallException e) {
       throw new IOException("not every sheet of places was read back: " + e.getMessage(), e);
     }

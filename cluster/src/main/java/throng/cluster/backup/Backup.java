@@ -27,7 +27,6 @@ import throng.model.ManifestId;
 import throng.model.Placement;
 import throng.model.Signed;
 import throng.net.CallException;
-import throng.protocol.sheets.SheetFolder;
 import throng.storage.backup.BackupFolder;
 import throng.storage.backup.BackupIndex.CheckedSpan;
 import throng.storage.backup.BackupSpan;
@@ -174,7 +173,7 @@ public final class Backup {
       }
       requireNothingDropped(kept);
       requireNoLaterCatalog();
-      admin.sheets().copyTo(SheetFolder.in(path), catalog);
+      admin.sheets().copyTo(path, catalog);
       folder.commit(signed, signedCatalog.orElse(null), kept);
       return new Result(head.epoch(), kept.size(), copied.get());
     }

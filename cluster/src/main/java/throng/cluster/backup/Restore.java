@@ -19,6 +19,7 @@ import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.admin.Polling;
 import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.admin.SheetAdmin;
 import throng.cluster.admin.StorageHeads;
 import throng.cluster.folder.ClusterFolder;
 import throng.model.Catalog;
@@ -36,7 +37,6 @@ import throng.net.CallException;
 import throng.net.Settings;
 import throng.net.rpc.Empty;
 import throng.protocol.BackupProtocol;
-import throng.protocol.sheets.SheetFolder;
 import throng.storage.backup.BackupFolder;
 import throng.storage.backup.BackupSpan;
 
@@ -149,8 +149,7 @@ public final class Restore implements Closeable {
   public List<String> check(Duration limit) throws IOException {
     Stopwatch spent = Stopwatch.createStarted();
     lacksPlaces =
-        (folder.index().catalog() == null ? saved.asCreated() : saved)
-            .sheets().stream().anyMatch(each -> SheetFolder.in(path).read(each.digest()).isEmpty());
+        !SheetAdmin.areIn(path, folder.index().catalog() == null ? saved.asCreated() : saved);
     boolean more = checkHour();
     while (more && spent.elapsed().compareTo(limit) < 0) {
       more = checkHour();
@@ -190,7 +189,8 @@ public final class Restore implements Closeable {
   private List<String> damage() {
     List<String> damage = new ArrayList<>(damagedBlocks);
     if (lacksPlaces) {
-      damage.add("the outlines of some named places");
+      damage.add(
+          "the outlines of some named places, without which nobody is counted until 'throng place give-up'");
     }
     if (stuck) {
       damage.add("the manifests of " + hourOf(unchecked));
@@ -320,9 +320,7 @@ public final class Restore implements Closeable {
     Catalog restored = catalog.map(StorageHeads::catalogIn).orElse(saved.asCreated());
     lacksPlaces =
         !restored.sheets().isEmpty()
-            && !admin
-                .sheets()
-                .restore(SheetFolder.in(path), restored, List.copyOf(tips.tips().keySet()));
+            && !admin.sheets().restore(path, restored, List.copyOf(tips.tips().keySet()));
     for (Node proxy : proxies) {
       if (!Polling.until(TIMEOUT, () -> reconciles(proxy))) {
         throw new IOException(

@@ -1,7 +1,5 @@
 package throng.cluster.export;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -86,9 +84,13 @@ final class FlowRows {
       return "";
     }
     return FormulaEscaper.asText(
-        FlowPairs.isZone(end)
-            ? zones.ids(level).get(end)
-            : requireNonNull(places.get(FlowPairs.placeId(end))).publicId());
+        FlowPairs.isZone(end) ? zones.ids(level).get(end) : placeId(FlowPairs.placeId(end)));
+  }
+
+  /** One that was given up has only its number. */
+  private String placeId(int number) {
+    Place place = places.get(number);
+    return place == null ? "#" + number : place.publicId();
   }
 
   private static String seconds(int bin) {

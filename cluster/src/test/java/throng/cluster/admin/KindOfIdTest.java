@@ -2,6 +2,7 @@ package throng.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.IdKind;
+import throng.model.OperatorChange;
+import throng.protocol.AdminProtocol.Current;
 
 /** A restore goes back to an earlier catalog, and operators' folders know of later kinds of id. */
 class KindOfIdTest extends StubbedCluster {
@@ -28,7 +31,21 @@ class KindOfIdTest extends StubbedCluster {
 
   @BeforeEach
   void start() throws IOException {
-    run("proxy-1", "proxy-2", "proxy-3");
+    for (String proxy : List.of("proxy-1", "proxy-2", "proxy-3")) {
+      run(proxy, () -> catalog, () -> new Current(catalog, 0), this::decideWithOwnTrail);
+    }
+  }
+
+  /** As a real proxy, it takes no proposed trail, and adds a line to its own. */
+  private Current decideWithOwnTrail(Catalog next) {
+    OperatorChange line = OperatorChange.of(noteMillis + next.version(), "operator", "a change");
+    return decide(
+        next.with(
+            CatalogPart.AUDIT,
+            ImmutableList.<OperatorChange>builder()
+                .addAll(catalog.get(CatalogPart.AUDIT))
+                .add(line)
+                .build()));
   }
 
   @ParameterizedTest(name = "the backup states a kind: {0}")

@@ -41,7 +41,7 @@ final class Corrections {
       return;
     }
     for (FlowRow row : block.rows()) {
-      if (LegKind.of(row.pair()) == LegKind.VISIT) {
+      if (LegKind.of(row.pair()) == LegKind.VISIT && layout.knows(row.pair())) {
         Key key = new Key(step, layout.end(FlowPairs.destination(row.pair())));
         visits.computeIfAbsent(key, absent -> new FlowSum(LegKind.VISIT)).add(block.rules(), row);
       }

@@ -155,7 +155,7 @@ final class FlowMatrix {
   /** None if the question does not ask for the pair. */
   private @Nullable Cell cell(Numbering numbering, long pair) {
     Cell cell = byNumbers.get(pair);
-    if (cell == null) {
+    if (cell == null && numbering.layout.knows(pair)) {
       End origin = numbering.layout.end(FlowPairs.origin(pair));
       End destination = numbering.layout.end(FlowPairs.destination(pair));
       if (plan.wants(origin, destination)) {

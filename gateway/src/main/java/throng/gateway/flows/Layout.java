@@ -36,6 +36,15 @@ final class Layout {
     return byId.values();
   }
 
+  /** Whether a stored pair has no end at a place that was given up. */
+  boolean knows(long pair) {
+    return knowsEnd(FlowPairs.origin(pair)) && knowsEnd(FlowPairs.destination(pair));
+  }
+
+  private boolean knowsEnd(int number) {
+    return number == FlowPairs.NO_ORIGIN || FlowPairs.isZone(number) || place(number) != null;
+  }
+
   /** The end that has a stored number. */
   End end(int number) {
     if (FlowPairs.isZone(number)) {

@@ -41,7 +41,7 @@ record EmptyingPlaces(Loop loop, StorageReaders readers, EpochSnapshot newest) {
   /** Those of a partition that have lost people since an epoch, and are doing so steadily. */
   CompletableFuture<List<Crowd>> since(EpochSummary lately, int partition) {
 
-    List<Place> places = readers.follower().places().directory().all();
+    List<Place> places = readers.follower().places().known().all();
     return Futures.joined(
             Stream.of(lately.epoch(), newest.summary().epoch())
                 .map(epoch -> readers.snapshots().block(epoch, partition)))

@@ -172,7 +172,7 @@ public final class GatewayService implements Service {
           "only %d of %d storage servers answer, so open windows are refused"
               .formatted(
                   follower.majority().answering(), follower.catalog().nodes(Role.STORAGE).size()));
-    } else if (!follower.places().isUsable()) {
+    } else if (!follower.places().isReady()) {
       ready = false;
     } else if (warmUp.delaysReadiness()) {
       ready = false;

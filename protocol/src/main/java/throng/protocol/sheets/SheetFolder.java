@@ -17,7 +17,12 @@ import throng.net.DurableFiles;
 public record SheetFolder(Path root) {
   private static final String SUFFIX = ".places";
 
-  /** That of a proxy's data, an operator's folder or a backup. */
+  /** The two of a backup, which each have every sheet. */
+  public static List<SheetFolder> ofBackup(Path backup) {
+    return List.of(in(backup), new SheetFolder(backup.resolve("places-copy")));
+  }
+
+  /** That of a proxy's data or an operator's folder. */
   public static SheetFolder in(Path parent) {
     return new SheetFolder(parent.resolve("places"));
   }
@@ -42,7 +47,7 @@ public record SheetFolder(Path root) {
 
   /** Those of a catalog's sheets that have no file. It reads none. */
   public List<Digest> lacking(Catalog catalog) {
-    return catalog.sheets().stream()
+    return catalog.keptSheets().sheets().stream()
         .map(PlaceSheet::digest)
         .filter(sheet -> !Files.exists(file(sheet)))
         .toList();

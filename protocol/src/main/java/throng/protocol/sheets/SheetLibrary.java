@@ -1,8 +1,8 @@
 package throng.protocol.sheets;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
-import throng.model.CatalogPart;
 import throng.model.Digest;
 import throng.model.Node;
 import throng.model.Place;
@@ -33,6 +32,36 @@ import throng.net.rpc.Network;
 public final class SheetLibrary {
   /** How a failure for want of a sheet begins. */
   public static final String LACKS = "it lacks some named places";
+
+  /** How to get over that. */
+  private static final String REMEDY =
+      ", and no node that answers has them. Start those that are down, run 'throng status' with the folder that added the places, or restore a backup. If no copy is left, run 'throng place give-up'";
+
+  /** So many are sent before a node is asked again, since others may be supplying it too. */
+  private static final int SENT_AT_ONCE = 8;
+
+  /** What {@link #supply} came to. */
+  public enum Supplied {
+    /** The node goes by that catalog or a later one, and lacks none. */
+    WHOLE,
+    SOME,
+    NONE
+  }
+
+  /**
+   * What could be had of a catalog's sheets.
+   *
+   * @param missing those that no node which answered has
+   */
+  public record Reading(
+      Catalog catalog, Map<PlaceSheet, List<Place>> found, List<PlaceSheet> missing) {
+    /** By rising id. It is slow for many. */
+    public List<Place> places() {
+      return catalog
+          .keptSheets()
+          .with(catalog.places(), sheet -> found.getOrDefault(sheet, List.of()));
+    }
+  }
 
   private final Loop loop;
   private final Network network;
@@ -58,21 +87,43 @@ public final class SheetLibrary {
     if (catalog.sheets().isEmpty()) {
       return completedFuture(catalog.places());
     }
-    Map<PlaceSheet, List<Place>> own = new HashMap<>();
+    return read(catalog, /* all= */ true).thenCompose(reading -> loop.offload(reading::places));
+  }
+
+  /** As far as the sheets can be had. */
+  public CompletableFuture<Reading> read(Catalog catalog) {
+    return read(catalog, /* all= */ false);
+  }
+
+  private CompletableFuture<Reading> read(Catalog catalog, boolean all) {
+    Reading reading = new Reading(catalog, new HashMap<>(), new ArrayList<>());
     CompletableFuture<?> read = completedFuture(null);
-    for (PlaceSheet sheet : catalog.sheets()) {
+    for (PlaceSheet sheet : catalog.keptSheets().sheets()) {
       read =
-          read.thenCompose(done -> places(catalog, sheet)).thenAccept(its -> own.put(sheet, its));
+          read.thenCompose(
+              done ->
+                  places(catalog, sheet)
+                      .thenAccept(its -> reading.found.put(sheet, its))
+                      .exceptionally(
+                          failure -> {
+                            CallException cause = CallException.of(failure);
+                            if (all || cause.code() != CallException.Code.UNAVAILABLE) {
+                              throw cause;
+                            }
+                            reading.missing.add(sheet);
+                            return null;
+                          }));
     }
-    return read.thenCompose(
+    return read.thenApply(
         done -> {
-          decoded.keySet().retainAll(own.keySet());
-          return loop.offload(
-              () ->
-                  catalog
-                      .get(CatalogPart.PLACE_SHEETS)
-                      .with(catalog.places(), sheet -> requireNonNull(own.get(sheet))));
+          decoded.keySet().retainAll(reading.found.keySet());
+          return reading;
         });
+  }
+
+  /** What to say of a {@link Reading} that misses some. */
+  public static String lack() {
+    return LACKS + REMEDY;
   }
 
   private CompletableFuture<List<Place>> places(Catalog catalog, PlaceSheet sheet) {
@@ -87,8 +138,25 @@ public final class SheetLibrary {
   /** The file of a sheet, which the catalog's nodes are asked for if need be. */
   public CompletableFuture<byte[]> file(Catalog catalog, Digest sheet) {
     return loop.offload(() -> folder == null ? Optional.<byte[]>empty() : folder.read(sheet))
+        .thenCompose(held -> held.isPresent() ? completedFuture(held) : remembered(sheet))
         .thenCompose(
             held -> held.isPresent() ? completedFuture(held.get()) : fetch(sheet, asked(catalog)));
+  }
+
+  /** A sheet's file, made anew from its places if those are in memory. */
+  CompletableFuture<Optional<byte[]>> remembered(Digest sheet) {
+    Optional<List<Place>> places =
+        decoded.entrySet().stream()
+            .filter(each -> each.getKey().digest().equals(sheet))
+            .map(Map.Entry::getValue)
+            .findAny();
+    return places.isEmpty()
+        ? completedFuture(Optional.empty())
+        : loop.offload(
+            () ->
+                PlaceSheet.encode(places.get()).stream()
+                    .filter(file -> Digest.of(file).equals(sheet))
+                    .findAny());
   }
 
   private List<Node> asked(Catalog catalog) {
@@ -101,11 +169,7 @@ public final class SheetLibrary {
   private CompletableFuture<byte[]> fetch(Digest sheet, List<Node> nodes) {
     if (nodes.isEmpty()) {
       return CompletableFuture.failedFuture(
-          new CallException(
-              CallException.Code.UNAVAILABLE,
-              LACKS
-                  + ", and no node that answers has them. Start those that are down, run 'throng"
-                  + " status' with the folder that added the places, or restore a backup"));
+          new CallException(CallException.Code.UNAVAILABLE, lack()));
     }
     Node node = nodes.get(0);
     return network
@@ -138,26 +202,50 @@ public final class SheetLibrary {
   }
 
   /**
-   * Gives a node what it lacks of a catalog's sheets, as far as one answer lists them.
+   * Gives a node a few of the sheets that it lacks, as far as they can be had.
    *
-   * @return whether it went by that catalog or a later one, and lacked none
+   * @param turn where among them to begin, so that one which is lost holds up no other
    */
-  public CompletableFuture<Boolean> supply(Catalog catalog, Node node) {
-    Set<Digest> named = Set.copyOf(Lists.transform(catalog.sheets(), PlaceSheet::digest));
+  public CompletableFuture<Supplied> supply(Catalog catalog, Node node, int turn) {
+    return supply(catalog, node, turn, SENT_AT_ONCE);
+  }
+
+  /** The same with all that one answer lists. */
+  public CompletableFuture<Supplied> supplyAll(Catalog catalog, Node node) {
+    return supply(catalog, node, 0, SheetProtocol.MAX_LACKING);
+  }
+
+  private CompletableFuture<Supplied> supply(Catalog catalog, Node node, int turn, int most) {
+    Set<Digest> named =
+        Set.copyOf(Lists.transform(catalog.keptSheets().sheets(), PlaceSheet::digest));
     return network
         .call(node, SheetProtocol.LACKING, Empty.VALUE, SheetProtocol.CALL_MILLIS)
         .thenCompose(
             lacking -> {
-              List<Digest> wanted = lacking.sheets().stream().filter(named::contains).toList();
-              CompletableFuture<?> sent = completedFuture(null);
-              for (Digest sheet : wanted) {
-                sent =
-                    sent.thenCompose(done -> file(catalog, sheet))
-                        .thenCompose(bytes -> send(node, bytes));
+              List<Digest> wanted = new ArrayList<>(lacking.sheets());
+              wanted.retainAll(named);
+              Collections.rotate(wanted, -most * turn);
+              CompletableFuture<Supplied> sent =
+                  completedFuture(
+                      wanted.isEmpty() && lacking.catalog() >= catalog.version()
+                          ? Supplied.WHOLE
+                          : Supplied.NONE);
+              for (Digest sheet : Iterables.limit(wanted, most)) {
+                sent = sent.thenCompose(before -> hand(catalog, sheet, node, before));
               }
-              return sent.thenApply(
-                  done -> wanted.isEmpty() && lacking.catalog() >= catalog.version());
+              return sent;
             });
+  }
+
+  private CompletableFuture<Supplied> hand(
+      Catalog catalog, Digest sheet, Node node, Supplied before) {
+    return file(catalog, sheet)
+        .handle(
+            (bytes, lost) ->
+                lost == null
+                    ? send(node, bytes).thenApply(done -> Supplied.SOME)
+                    : completedFuture(before))
+        .thenCompose(result -> result);
   }
 
   public CompletableFuture<Empty> send(Node node, byte[] file) {

@@ -26,7 +26,14 @@ public final class SheetProtocol {
   /** Fails as {@code UNAVAILABLE} if the server lacks it. */
   public static final RpcMethod<Digest, File> READ =
       RpcMethod.of(
-              180, "read-sheet", Digest.class, File.class, Role.PROXY, Role.GATEWAY, Role.OPERATOR)
+              180,
+              "read-sheet",
+              Digest.class,
+              File.class,
+              Role.PROXY,
+              Role.STORAGE,
+              Role.GATEWAY,
+              Role.OPERATOR)
           .replyingWithin(PlaceSheet.MAX_BYTES + ENVELOPE_BYTES);
 
   /** The same of a proxy, which may have one that no catalog names yet. */

@@ -44,6 +44,7 @@ public final class CatalogDiff {
           CatalogPart.FLOWS.name(),
           CatalogPart.SCALES.name(),
           CatalogPart.PLACE_SHEETS.name(),
+          CatalogPart.LOST_SHEETS.name(),
           CatalogPart.SUPERSEDED.name(),
           CatalogPart.JSON_OPT_OUT_CHOSEN.name(),
           CatalogPart.AUDIT.name());
@@ -140,6 +141,13 @@ public final class CatalogDiff {
                   after.lastPlaceId(),
                   slots(added.get(0).fromSlot(), Place.FOREVER)));
     }
+    say(
+        "gave up",
+        "lost sheet",
+        after.get(CatalogPart.LOST_SHEETS).stream()
+            .skip(before.get(CatalogPart.LOST_SHEETS).size())
+            .toList(),
+        each -> "of places number %d to %d".formatted(each.firstId(), each.lastId()));
     say(
         "retired",
         "place",

@@ -22,6 +22,7 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.util.AffineTransformation;
 import throng.model.Bounds;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Node;
@@ -102,7 +103,7 @@ public final class CatalogValidator {
 
   /** Checks the number of places, and the bytes. */
   public static void checkSize(Catalog catalog) {
-    PlaceSheets sheets = catalog.get(CatalogPart.PLACE_SHEETS);
+    PlaceSheets sheets = catalog.keptSheets();
     checkCount(
         catalog.get(CatalogPart.CLUSTER_VERSION),
         sheets.counted()
@@ -118,7 +119,7 @@ public final class CatalogValidator {
             .formatted(PlaceSheets.MAX_BYTES >> 20));
 
     // A sheet's entry is short, so it may use the reserve, as other changes do.
-    if (sheets.sheets().isEmpty() || !CatalogRoom.hasAccounts(catalog)) {
+    if (catalog.sheets().isEmpty() || !CatalogRoom.hasAccounts(catalog)) {
       CatalogRoom.checkOutlines(catalog);
     }
   }
@@ -209,6 +210,15 @@ public final class CatalogValidator {
           sheet.places() > 0 && sheet.firstId() > current.lastPlaceId() && sheet.fromSlot() > slot,
           "new places need new ids, and must start in a future slot");
     }
+    List<PlaceSheet> wereLost = current.get(CatalogPart.LOST_SHEETS);
+    List<PlaceSheet> lost = next.get(CatalogPart.LOST_SHEETS);
+    require(
+        Collections.indexOfSubList(lost, wereLost) == 0
+            && before.sheets().containsAll(lost.subList(wereLost.size(), lost.size())),
+        "only a sheet of places that the cluster has can be given up, and for good");
+    require(
+        lost.isEmpty() || current.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_8,
+        "places can't be given up until 'throng upgrade finish' has been run");
     Set<Integer> retired = new HashSet<>(Lists.transform(before.retired(), Retired::place));
     for (Retired each : Iterables.skip(after.retired(), before.retired().size())) {
       require(
@@ -217,10 +227,7 @@ public final class CatalogValidator {
               && each.untilSlot() < Place.FOREVER
               && before.sheets().stream()
                   .anyMatch(
-                      sheet ->
-                          sheet.firstId() <= each.place()
-                              && each.place() <= sheet.lastId()
-                              && sheet.fromSlot() <= each.untilSlot()),
+                      sheet -> sheet.has(each.place()) && sheet.fromSlot() <= each.untilSlot()),
           "a place can be retired only once, and from a future slot");
     }
   }

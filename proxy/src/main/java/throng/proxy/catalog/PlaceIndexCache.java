@@ -30,6 +30,7 @@ public final class PlaceIndexCache {
   private final Loop loop;
   private final Parameters parameters;
   private final SheetLibrary library;
+  private final SheetServer server;
   private @Nullable Entry newest;
   private @Nullable String problem;
 
@@ -38,10 +39,12 @@ public final class PlaceIndexCache {
     parameters = context.settings().parameters();
     SheetFolder folder = SheetFolder.in(context.data());
     library = new SheetLibrary(loop, context.network(), folder, Role.PROXY, Role.STORAGE);
-    new SheetServer(loop, folder, ledgerClient::catalog)
-        .serve(
-            context.router(),
-            SheetProtocol.READ_PROXYS,
+    server =
+        new SheetServer(
+            loop,
+            folder,
+            ledgerClient::catalog,
+            library,
             bytes -> {
               Catalog catalog = ledgerClient.catalog();
               long before = loop.wallMillis() - UNNAMED_MILLIS;
@@ -52,15 +55,21 @@ public final class PlaceIndexCache {
                     return bytes.length;
                   });
             });
+    server.serve(context.router(), SheetProtocol.READ_PROXYS);
   }
 
   public SheetLibrary library() {
     return library;
   }
 
-  /** Why the newest places can't be indexed. */
+  /** To be called several times a second. */
+  public void poll() {
+    server.poll();
+  }
+
+  /** Why the newest places can't be indexed, or are not all on this proxy's disk. */
   public Optional<String> problem() {
-    return Optional.ofNullable(problem);
+    return Optional.ofNullable(problem).or(server::problem);
   }
 
   /** It does not fail for want of a sheet, but waits until a node has that. */

@@ -159,8 +159,9 @@ public final class FlowSchedule {
         || (newest != null && newest.getValue().contains(place));
   }
 
-  /** A visit is counted once it has lasted so long. */
+  /** A visit is counted once it has lasted so long. One may outlast a place that was given up. */
   long minStayMillis(int placeId) {
-    return Objects.requireNonNull(places.get(placeId)).minStayMillis();
+    Place place = places.get(placeId);
+    return place == null ? Place.MAX_MIN_STAY_MILLIS : place.minStayMillis();
   }
 }

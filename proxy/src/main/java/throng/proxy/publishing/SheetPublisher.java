@@ -9,9 +9,11 @@ import throng.model.PlaceSheet;
 import throng.model.Role;
 import throng.net.loop.Loop;
 import throng.protocol.sheets.SheetLibrary;
+import throng.protocol.sheets.SheetLibrary.Supplied;
 
 /**
- * Sees that every storage server has the sheets of places of the decided catalog. The catalog does
+ * Sees that every storage server has the sheets of places of the decided catalog. Every proxy does,
+ * as it does with the catalog, since any may be the only one that reaches storage. The catalog does
  * not wait for them, since it may revoke a key.
  */
 public final class SheetPublisher {
@@ -26,12 +28,16 @@ public final class SheetPublisher {
 
   private List<PlaceSheet> sheets = List.of();
 
-  public SheetPublisher(Loop loop, SheetLibrary library) {
+  private int turn;
+
+  /** Proxies of different names begin with different sheets. */
+  public SheetPublisher(Loop loop, String name, SheetLibrary library) {
+    turn = name.hashCode();
     this.loop = loop;
     this.library = library;
   }
 
-  /** The leader calls this several times a second. */
+  /** To be called several times a second. */
   public void poll(Catalog catalog) {
     if (!sheets.equals(catalog.sheets())) {
       due.values().removeIf(time -> time != Long.MAX_VALUE);
@@ -41,14 +47,22 @@ public final class SheetPublisher {
       if (due.getOrDefault(server.name(), Long.MIN_VALUE) <= loop.elapsedMillis()) {
         due.put(server.name(), Long.MAX_VALUE);
         loop.when(
-            library.supply(catalog, server),
-            whole -> askAgain(server, whole && sheets.equals(catalog.sheets())),
-            failure -> askAgain(server, false));
+            library.supply(catalog, server, turn),
+            supplied ->
+                askAgain(server, sheets.equals(catalog.sheets()) ? supplied : Supplied.SOME),
+            failure -> askAgain(server, Supplied.NONE));
       }
     }
   }
 
-  private void askAgain(Node server, boolean whole) {
-    due.put(server.name(), loop.elapsedMillis() + (whole ? RECHECK_MILLIS : RETRY_MILLIS));
+  private void askAgain(Node server, Supplied supplied) {
+    turn += supplied == Supplied.NONE ? 1 : 0;
+    long wait =
+        switch (supplied) {
+          case WHOLE -> RECHECK_MILLIS;
+          case SOME -> 0;
+          case NONE -> RETRY_MILLIS;
+        };
+    due.put(server.name(), loop.elapsedMillis() + wait);
   }
 }

@@ -33,7 +33,7 @@ import throng.net.rpc.ParameterCheck;
  *
  * <pre>
  * index                        a {@link BackupIndex}, and again as index-copy
- * places/                      the sheets of places that the catalog names
+ * places/                      the sheets that the catalog names, and again in places-copy/
  * SPAN.manifests               see {@link BackupSpan}, and again as SPAN.manifests-copy
  * SPAN.PARTITION.segment       or  SPAN.PARTITION.block-log
  * </pre>

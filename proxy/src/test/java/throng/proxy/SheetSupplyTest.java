@@ -1,0 +1,89 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.ClockSource;
+import throng.model.Digest;
+import throng.model.Epochs;
+import throng.model.Place;
+import throng.model.PlaceSheet;
+import throng.model.PlaceSheets;
+import throng.model.Role;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Network;
+import throng.net.rpc.Router;
+import throng.protocol.sheets.SheetFolder;
+import throng.protocol.sheets.SheetProtocol;
+
+/** A place is added in a sheet. */
+class SheetSupplyTest {
+  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+  private final Place park =
+      new Place(
+          2,
+          "Park",
+          ProxyCluster.SQUARE.shape(),
+          cluster.world.nowMillis() / Epochs.SLOT_MILLIS + 2,
+          Place.FOREVER);
+  private final byte[] file = PlaceSheet.encode(List.of(park)).get(0);
+  private final Digest sheet = Digest.of(file);
+
+  @Test
+  void storageGetsItWhileTheLeaderIsCutOffFromStorage() {
+    Set<String> supplied = new HashSet<>();
+    cluster.world.runFor(5000);
+    for (var server : cluster.storage) {
+      Router router = server.context().router();
+      router.answer(
+          SheetProtocol.LACKING,
+          empty ->
+              new SheetProtocol.Lacking(
+                  2, supplied.contains(server.name()) ? List.of() : List.of(sheet)));
+      router.answer(
+          SheetProtocol.WRITE,
+          sent -> {
+            supplied.add(server.name());
+            return Empty.VALUE;
+          });
+      cluster.world.cut(cluster.ledger.leader(), server.name());
+    }
+
+    addPark();
+    cluster.world.runFor(5000);
+    assertThat(supplied).hasSameSizeAs(cluster.storage);
+  }
+
+  @Test
+  void aProxyWritesAnewWhatEveryDiskHasLost() throws IOException {
+    addPark();
+    List<SheetFolder> folders =
+        cluster.proxies.stream().map(proxy -> SheetFolder.in(proxy.context().data())).toList();
+    for (SheetFolder folder : folders) {
+      Files.delete(folder.file(sheet));
+    }
+
+    cluster.world.runFor(30_000);
+    assertThat(folders).allSatisfy(folder -> assertThat(folder.read(sheet)).contains(file));
+  }
+
+  private void addPark() {
+    Network operator = cluster.world.client("adder", Role.OPERATOR).network();
+    for (var proxy : cluster.proxies) {
+      cluster.world.await(
+          operator.call(proxy.node(), SheetProtocol.WRITE, new SheetProtocol.File(file), 5000));
+    }
+    Catalog first = cluster.world.catalog();
+    cluster.propose(
+        first
+            .withVersion(2)
+            .with(CatalogPart.PLACE_SHEETS, PlaceSheets.NONE.plus(List.of(file), park)));
+  }
+}
