@@ -59,7 +59,11 @@ final class ExclusionCommands {
     @Override
     public void run() throws IOException {
       try (AdminClient admin = AdminClient.open(dir())) {
-        print(output, admin.catalog().get(CatalogPart.EXCLUSIONS));
+        print(
+            output,
+            admin.catalog().get(CatalogPart.EXCLUSIONS).stream()
+                .filter(each -> each.dropped() == null)
+                .toList());
       }
     }
   }

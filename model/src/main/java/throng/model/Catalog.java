@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -99,6 +100,40 @@ public record Catalog(
   /** What an operator proposes: all but the audit trail, which the proxies write. */
   public Catalog withoutTrail() {
     return with(CatalogPart.AUDIT, List.of());
+  }
+
+  /** With a digest in place of each outline of an exclusion, a zoning or a scale. */
+  public Catalog withoutOutlines() {
+    return with(
+            CatalogPart.EXCLUSIONS,
+            get(CatalogPart.EXCLUSIONS).stream().map(Exclusion::withoutOutline).toList())
+        .with(
+            CatalogPart.FLOWS,
+            get(CatalogPart.FLOWS).stream().map(FlowChange::withoutOutlines).toList())
+        .with(
+            CatalogPart.SCALES,
+            get(CatalogPart.SCALES).stream().map(ScaleChange::withoutOutlines).toList());
+  }
+
+  /** Whether any of those outlines is gone. */
+  public boolean hasDroppedOutlines() {
+    return get(CatalogPart.EXCLUSIONS).stream().anyMatch(each -> each.dropped() != null)
+        || get(CatalogPart.FLOWS).stream().anyMatch(each -> each.dropped() != null)
+        || get(CatalogPart.SCALES).stream().anyMatch(each -> each.dropped() != null);
+  }
+
+  /**
+   * A history's mark, or a later one if a restore has brought back epochs whose outlines are gone.
+   */
+  public long expiredBefore(long mark, long newest) {
+    return Math.max(mark, Math.min(newest, get(CatalogPart.OUTLINES_FROM)));
+  }
+
+  /** Compares two catalogs so that an outline is the same as its digest. */
+  private boolean byDigests(Catalog other, BiPredicate<Catalog, Catalog> test) {
+    return hasDroppedOutlines() || other.hasDroppedOutlines()
+        ? test.test(withoutOutlines(), other.withoutOutlines())
+        : test.test(this, other);
   }
 
   /** Whether this is a later version than the first. */
@@ -194,9 +229,10 @@ public record Catalog(
 
   /** Whether this is the other, or can have come from it by changes, which take nothing back. */
   public boolean follows(Catalog earlier) {
-    if (version <= earlier.version) {
-      return equals(earlier);
-    }
+    return version <= earlier.version ? equals(earlier) : byDigests(earlier, Catalog::keepsAllOf);
+  }
+
+  private boolean keepsAllOf(Catalog earlier) {
     return Revocations.of(earlier).areKeptBy(this)
         && gaps.containsAll(earlier.gaps)
         && Set.copyOf(Lists.transform(keys, PartnerKey::hash))
@@ -272,6 +308,7 @@ public record Catalog(
         .with(CatalogPart.ZONE_CHANGES, other.get(CatalogPart.ZONE_CHANGES))
         .with(CatalogPart.SCALES, other.get(CatalogPart.SCALES))
         .with(CatalogPart.FLOWS, other.get(CatalogPart.FLOWS))
+        .with(CatalogPart.OUTLINES_FROM, other.get(CatalogPart.OUTLINES_FROM))
         .with(CatalogPart.EXCLUSIONS, other.get(CatalogPart.EXCLUSIONS));
   }
 
@@ -293,6 +330,7 @@ public record Catalog(
             .with(
                 CatalogPart.FLOWS,
                 get(CatalogPart.FLOWS).stream().filter(FlowChange::wasCreated).toList())
+            .with(CatalogPart.OUTLINES_FROM, Epochs.NONE)
             .with(CatalogPart.EXCLUSIONS, List.of());
   }
 
@@ -302,13 +340,16 @@ public record Catalog(
    */
   public boolean backdates(Catalog other, Epochs epochs, long last) {
     return last != Epochs.NONE
-        && !(changesThrough(last).equals(other.changesThrough(last))
-            && zonesThrough(epochs.slot(last)).equals(other.zonesThrough(epochs.slot(last)))
-            && scalesThrough(epochs.slot(last)).equals(other.scalesThrough(epochs.slot(last)))
-            && flowsThrough(epochs.slot(last)).equals(other.flowsThrough(epochs.slot(last)))
-            && hasPlacesOf(other, epochs.slot(last))
-            && exclusionsThrough(epochs.slot(last))
-                .equals(other.exclusionsThrough(epochs.slot(last))));
+        && !byDigests(other, (one, two) -> one.agreesThrough(two, epochs, last));
+  }
+
+  private boolean agreesThrough(Catalog other, Epochs epochs, long last) {
+    return changesThrough(last).equals(other.changesThrough(last))
+        && zonesThrough(epochs.slot(last)).equals(other.zonesThrough(epochs.slot(last)))
+        && scalesThrough(epochs.slot(last)).equals(other.scalesThrough(epochs.slot(last)))
+        && flowsThrough(epochs.slot(last)).equals(other.flowsThrough(epochs.slot(last)))
+        && hasPlacesOf(other, epochs.slot(last))
+        && exclusionsThrough(epochs.slot(last)).equals(other.exclusionsThrough(epochs.slot(last)));
   }
 
   List<RuleChange> changesThrough(long epoch) {

@@ -54,6 +54,16 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<PlaceSheet>> LOST_SHEETS =
       new CatalogPart<>("lostSheets", new TypeReference<>() {}, List.of());
 
+  /**
+   * From cluster version 8, epochs before this one have expired, and their outlines may be gone.
+   */
+  public static final CatalogPart<Long> OUTLINES_FROM =
+      new CatalogPart<>("outlinesFrom", new TypeReference<>() {}, Epochs.NONE);
+
+  /** The version of the catalog that raised the cluster to version 8, if one did. */
+  public static final CatalogPart<Long> RAISED_TO_8 =
+      new CatalogPart<>("raisedTo8", new TypeReference<>() {}, 0L);
+
   /** All ground that was ever excluded, in the order in which it was added. */
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
       new CatalogPart<>("exclusions", new TypeReference<>() {}, List.of());
@@ -113,6 +123,8 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           JSON_OPT_OUT,
           JSON_OPT_OUT_CHOSEN,
           LOST_SHEETS,
+          OUTLINES_FROM,
+          RAISED_TO_8,
           PLACE_SHEETS);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */

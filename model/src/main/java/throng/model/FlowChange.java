@@ -10,10 +10,16 @@ import org.jspecify.annotations.Nullable;
  * one zoning, and one ration for each phone. Whatever is null stays as it was.
  *
  * @param places the ids of all flow places, rising
+ * @param dropped from cluster version 8, the digest of a zoning that no kept day needs, and that is
+ *     now null
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record FlowChange(
-    long fromSlot, @Nullable Boolean on, @Nullable Zoning zoning, @Nullable List<Integer> places) {
+    long fromSlot,
+    @Nullable Boolean on,
+    @Nullable Zoning zoning,
+    @Nullable List<Integer> places,
+    @Nullable Digest dropped) {
   public static final int FIRST_VERSION = Build.VERSION_7;
 
   /** While flows are on, every other holdback is so many times as large, to make up for them. */
@@ -26,6 +32,24 @@ public record FlowChange(
 
   public FlowChange {
     places = places == null ? null : List.copyOf(places);
+  }
+
+  public FlowChange(
+      long fromSlot,
+      @Nullable Boolean on,
+      @Nullable Zoning zoning,
+      @Nullable List<Integer> places) {
+    this(fromSlot, on, zoning, places, null);
+  }
+
+  /** With a digest in place of any zoning. */
+  public FlowChange withoutOutlines() {
+    if (zoning == null) {
+      return this;
+    }
+    Output out = new Output();
+    zoning.write(out);
+    return new FlowChange(fromSlot, on, null, places, Digest.of(out.toByteArray()));
   }
 
   /** The first slot at or after one from which flows can be turned on. An hour has one holdback. */
@@ -73,6 +97,9 @@ public record FlowChange(
     out.signed(places == null ? -1 : places.size());
     if (places != null) {
       places.forEach(out::unsigned);
+    }
+    if (dropped != null) {
+      dropped.write(out);
     }
   }
 }

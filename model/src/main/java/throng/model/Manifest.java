@@ -107,9 +107,7 @@ public record Manifest(
    * under. Every catalog fits a manifest that has no stamp.
    */
   public boolean fits(Catalog catalog, Epochs epochs) {
-    return stamp()
-        .map(own -> own.digest().equals(CatalogStamp.of(catalog, epochs, epoch).digest()))
-        .orElse(true);
+    return stamp().map(own -> own.fits(catalog, epochs, epoch)).orElse(true);
   }
 
   public Rules rules(Parameters parameters) {

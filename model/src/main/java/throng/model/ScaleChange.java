@@ -2,10 +2,12 @@ package throng.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How many people a phone stands for, from a slot on. Earlier epochs keep theirs. The first of a
@@ -14,8 +16,14 @@ import java.util.List;
  * @param factors one for everywhere, or one for each zone
  * @param zones polygons as well-known text, in longitude and latitude. With several factors and
  *     none, they are those of the last change that has any.
+ * @param dropped from cluster version 8, the digest of zones that no kept epoch needs, and that are
+ *     now left out
  */
-public record ScaleChange(long fromSlot, List<Double> factors, List<String> zones) {
+public record ScaleChange(
+    long fromSlot,
+    List<Double> factors,
+    List<String> zones,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Digest dropped) {
   public static final int FIRST_VERSION = Build.VERSION_7;
 
   /** A smaller number is most likely a market share. */
@@ -27,6 +35,18 @@ public record ScaleChange(long fromSlot, List<Double> factors, List<String> zone
   public ScaleChange {
     factors = List.copyOf(factors);
     zones = List.copyOf(zones);
+  }
+
+  public ScaleChange(long fromSlot, List<Double> factors, List<String> zones) {
+    this(fromSlot, factors, zones, null);
+  }
+
+  /** With a digest in place of any zones. */
+  public ScaleChange withoutOutlines() {
+    return zones.isEmpty()
+        ? this
+        : new ScaleChange(
+            fromSlot, factors, List.of(), Digest.of(String.join("\n", zones).getBytes(UTF_8)));
   }
 
   public static ScaleChange everywhere(long fromSlot, double factor) {
@@ -64,5 +84,8 @@ public record ScaleChange(long fromSlot, List<Double> factors, List<String> zone
     out.signed(fromSlot).unsigned(factors.size()).unsigned(zones.size());
     factors.forEach(out::decimal);
     zones.forEach(zone -> out.bytes(zone.getBytes(UTF_8)));
+    if (dropped != null) {
+      dropped.write(out);
+    }
   }
 }

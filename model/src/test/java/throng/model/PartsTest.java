@@ -91,6 +91,29 @@ class PartsTest {
     }
   }
 
+  @Test
+  void aStampFitsAcrossTheUpgradeAndAfterOutlinesAreDropped() {
+    Catalog old =
+        catalog(List.of(), List.of())
+            .with(CatalogPart.CLUSTER_VERSION, Build.VERSION_7)
+            .with(CatalogPart.EXCLUSIONS, List.of(new Exclusion(1, "Clinic", "shape", 0, 0)));
+    Catalog raised =
+        old.withVersion(3)
+            .with(CatalogPart.CLUSTER_VERSION, Build.VERSION_8)
+            .with(CatalogPart.RAISED_TO_8, 3L);
+    Catalog other =
+        raised.with(CatalogPart.EXCLUSIONS, List.of(new Exclusion(1, "Clinic", "other", 0, 0)));
+
+    for (Catalog maker : List.of(old, raised)) {
+      CatalogStamp stamp = CatalogStamp.of(maker, EPOCHS, 360);
+      assertThat(List.of(old, raised, raised.withoutOutlines()))
+          .allMatch(each -> stamp.fits(each, EPOCHS, 360));
+      assertThat(stamp.fits(other, EPOCHS, 360)).isFalse();
+    }
+    assertThat(CatalogStamp.of(raised, EPOCHS, 360).fits(other.withoutOutlines(), EPOCHS, 360))
+        .isFalse();
+  }
+
   private static Catalog catalog(List<Place> places, List<RuleChange> changes) {
     return new Catalog(2, List.of(), places, List.of(), List.of(), List.of(), changes);
   }

@@ -27,6 +27,8 @@ import throng.cluster.folder.LastEpochFile;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.OperatorChange;
 import throng.model.Parameters;
@@ -42,6 +44,8 @@ import throng.protocol.AdminProtocol.Closed;
 import throng.protocol.AdminProtocol.Current;
 import throng.protocol.AdminProtocol.Note;
 import throng.protocol.sheets.SheetLibrary;
+import throng.proxy.catalog.CatalogRoom;
+import throng.proxy.catalog.OldOutlines;
 
 /** An operator's client of a running cluster. Its methods block, and any thread may call them. */
 public final class AdminClient implements Closeable {
@@ -262,8 +266,14 @@ public final class AdminClient implements Closeable {
     new AuditAdmin(this).handOn();
     Current current = current();
     int redrafts = 0;
+    boolean madeRoom = false;
     while (true) {
       Catalog proposal = edit.apply(current).build();
+      if (!madeRoom && CatalogRoom.isShort(parameters(), current.catalog(), proposal)) {
+        madeRoom = true;
+        current = makeRoom(current);
+        continue;
+      }
       try {
         current = propose(proposal);
       } catch (IllegalArgumentException refused) {
@@ -278,6 +288,29 @@ public final class AdminClient implements Closeable {
       if (decided.withoutTrail().equals(proposal.withoutTrail())) {
         return decided;
       }
+    }
+  }
+
+  /**
+   * Drops the outlines that no kept epoch needs. If that fails, the change may fit all the same.
+   */
+  private Current makeRoom(Current current) throws IOException {
+    Catalog catalog = current.catalog();
+    Optional<Manifest> newest =
+        StorageHeads.ask(this, catalog).signedManifest().map(StorageHeads::manifestIn);
+    Epochs epochs = parameters().epochs();
+    Catalog smaller =
+        OldOutlines.dropFrom(
+            catalog,
+            epochs,
+            newest.map(Manifest::expiredBefore).orElse(Epochs.NONE),
+            newest.map(head -> epochs.slot(head.epoch())).orElse(Long.MIN_VALUE));
+    try {
+      return smaller.equals(catalog)
+          ? current
+          : propose(smaller.withVersion(catalog.version() + 1));
+    } catch (IllegalArgumentException refused) {
+      return current;
     }
   }
 

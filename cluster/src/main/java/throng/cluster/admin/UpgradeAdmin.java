@@ -33,6 +33,9 @@ public final class UpgradeAdmin {
                 requireUpgraded(admin.ask(current.catalog().nodes()));
                 CatalogDraft draft = CatalogDraft.after(current.catalog());
                 draft.set(CLUSTER_VERSION, Build.newestVersion());
+                if (before < Build.VERSION_8) {
+                  draft.set(CatalogPart.RAISED_TO_8, draft.version());
+                }
                 draft.set(CatalogPart.IDS, requireIds(admin.parameters(), current.catalog()));
                 draft.set(
                     CatalogPart.ZONE_CHANGES,

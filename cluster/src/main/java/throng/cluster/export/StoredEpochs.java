@@ -86,11 +86,14 @@ public final class StoredEpochs {
         oldest = news.oldest();
       }
     }
+    long expired =
+        newest == null
+            ? Epochs.NONE
+            : catalog.expiredBefore(newest.expiredBefore(), newest.epoch());
     extent =
         newest == null
             ? new Extent(Epochs.NONE, Epochs.NONE, Epochs.NONE)
-            : new Extent(
-                Math.max(oldest, newest.expiredBefore()), newest.epoch(), newest.expiredBefore());
+            : new Extent(Math.max(oldest, expired), newest.epoch(), expired);
     anchor = newest == null ? ManifestId.NONE : newest.id();
     this.catalog = catalog;
     Rules widest = catalog.rulesAt(admin.parameters(), extent.newest);

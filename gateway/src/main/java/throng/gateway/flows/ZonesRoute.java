@@ -19,6 +19,7 @@ import throng.gateway.read.StorageReaders;
 import throng.index.area.GeoJson;
 import throng.index.zones.TimeZones;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.flows.FlowLevel;
@@ -67,6 +68,10 @@ public record ZonesRoute(StorageReaders readers, FlowCalendar calendar)
   private Layout layout(Catalog catalog, List<Place> places, FlowQuestion question, long now) {
     Moment time = question.terms().when().from();
     long slot = Math.floorDiv(time == null ? now : time.unixMillis(now), Epochs.SLOT_MILLIS);
+    if (readers.follower().frames().epochs().at(slot * Epochs.SLOT_MILLIS)
+        < catalog.get(CatalogPart.OUTLINES_FROM)) {
+      throw Problem.of(Problem.Kind.EXPIRED, "time", "that day has expired, and its zones with it");
+    }
     Layout layout =
         calendar.periods(catalog, places, question.level(), slot, slot + 1).get(0).layout();
     if (layout == null) {

@@ -328,6 +328,11 @@ public final class ManifestFollower {
     }
     catalog = revocations.applyTo(newer);
     catalogSeen = newer.version();
+    range =
+        new StoredRange(
+            range.newest(),
+            range.first(),
+            catalog.expiredBefore(range.expiredBefore(), range.newest()));
     if (!declared.equals(newer.gapEpochs())) {
       declared = newer.gapEpochs();
       forgetReads();
@@ -367,7 +372,11 @@ public final class ManifestFollower {
       advancedAt =
           majority.current() ? Optional.of(context.loop().elapsedMillis()) : Optional.empty();
       highest = Math.max(highest, manifest.epoch());
-      range = new StoredRange(manifest.epoch(), range.first(), manifest.expiredBefore());
+      range =
+          new StoredRange(
+              manifest.epoch(),
+              range.first(),
+              catalog.expiredBefore(manifest.expiredBefore(), manifest.epoch()));
       frame = frames.of(manifest.totals());
       majority.time().onNewest(manifest.epoch());
       propagation.expect(manifest, replicas);

@@ -64,7 +64,10 @@ public final class CatalogDiff {
   }
 
   public static String describe(Epochs epochs, Catalog before, Catalog after) {
-    return new CatalogDiff(epochs, before, after).describe();
+    return OldOutlines.areDropped(before, after)
+        ? "dropped %d old outlines, which no kept epoch needs"
+            .formatted(OldOutlines.countIn(after) - OldOutlines.countIn(before))
+        : new CatalogDiff(epochs, before, after).describe();
   }
 
   private String describe() {

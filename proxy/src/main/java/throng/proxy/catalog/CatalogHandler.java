@@ -105,6 +105,7 @@ public final class CatalogHandler {
     Parameters inForce =
         parameters.after(catalog.changeAt(parameters, ledgerClient.now().lastEpoch()));
     long time = context.loop().wallMillis();
+    long expiredBefore = ledgerClient.now().expiredBefore();
     Supplier<Catalog> recorded =
         () ->
             AuditTrail.extend(
@@ -116,7 +117,10 @@ public final class CatalogHandler {
     return places
         .thenCompose(
             all ->
-                context.loop().offload(() -> allowed(inForce, catalog, next, all, slot, recorded)))
+                context
+                    .loop()
+                    .offload(
+                        () -> allowed(inForce, catalog, next, all, slot, expiredBefore, recorded)))
         .thenCompose(ledgerClient::append)
         .thenCompose(done -> ledgerClient.await(now -> decided(next), APPLY_MILLIS))
         .thenApply(
@@ -169,10 +173,15 @@ public final class CatalogHandler {
       Catalog next,
       List<Place> places,
       long slot,
+      long expiredBefore,
       Supplier<Catalog> recorded) {
     try {
       RuleChangeValidator.check(parameters, catalog.changes(), next.changes(), slot);
-      CatalogValidator.checkChange(inForce, catalog, next, places, slot);
+      if (OldOutlines.areDropped(catalog, next)) {
+        OldOutlines.check(catalog, next, parameters.epochs(), expiredBefore, slot);
+      } else {
+        CatalogValidator.checkChange(inForce, catalog, next, places, slot);
+      }
       checkArgument(
           catalog.withRulesOf(next).withVersion(next.version()).follows(catalog),
           "an earlier 'throng set' can't be dropped");

@@ -8,6 +8,7 @@ import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Json;
+import throng.model.Parameters;
 
 /**
  * The bytes that a catalog may take. From cluster version 8 it has three accounts, so that nothing
@@ -21,13 +22,16 @@ public final class CatalogRoom {
   private static final int REVOCATION_BYTES = 128;
 
   private enum Account {
-    EXCLUSIONS(4, "the exclusions", "draw them with fewer points, or remove some"),
+    EXCLUSIONS(
+        4,
+        "the exclusions",
+        "draw them with fewer points. Removed ones give their room back two days after their last epoch has expired"),
     SETTINGS(1, "the nodes, revocations and settings", "only short changes still fit"),
     /** Before version 8, this has everything. */
     REST(
         4,
         "the places, keys and zones",
-        "draw them with fewer points, or revoke keys that have an area");
+        "draw them with fewer points, or revoke keys that have an area. Earlier zones give their room back two days after their last epoch has expired");
 
     final int mebibytes;
     final String what;
@@ -95,6 +99,19 @@ public final class CatalogRoom {
   /** Whether that check passes. */
   public static boolean hasRoomForOutlines(Catalog next) {
     return Account.REST.bytes(next, hasAccounts(next)) < Account.REST.limit();
+  }
+
+  /** Whether dropping {@link OldOutlines} may be what lets a change through. */
+  public static boolean isShort(Parameters parameters, Catalog current, Catalog next) {
+    return hasAccounts(current)
+        && (Arrays.stream(Account.values())
+                .anyMatch(
+                    account ->
+                        account.bytes(next, true)
+                            >= Math.max(
+                                account.limit(), account.bytes(current, true) + REVOCATION_BYTES))
+            || (next.get(CatalogPart.EXCLUSIONS).size() > current.get(CatalogPart.EXCLUSIONS).size()
+                && !ExclusionValidator.haveRoom(parameters, next.get(CatalogPart.EXCLUSIONS))));
   }
 
   /** What to tell the operator of each account that is over nine tenths full. */

@@ -65,14 +65,26 @@ public final class ExclusionValidator {
 
   /** Checks the length of some shapes in degrees, together. */
   public static void checkOutlines(Parameters parameters, List<Geometry> shapes) {
-    double metres =
-        shapes.stream().mapToDouble(Geometry::getLength).sum() * Wgs84.metresPerDegreeOfLatitude(0);
-    long most = (long) MAX_OUTLINE_CELLS * parameters.minCell();
+    double metres = metres(shapes);
+    long most = mostMetres(parameters);
     checkArgument(
         metres <= most,
-        "the outlines of all ground that was ever excluded would be %s km long, and the limit is %s km",
+        "the outlines of all ground that is excluded in any kept epoch would be %s km long, and the limit is %s km",
         Math.round(metres / 1000),
         most / 1000);
+  }
+
+  static boolean haveRoom(Parameters parameters, List<Exclusion> all) {
+    return metres(all.stream().map(ExcludedGround::shapeOf).toList()) <= mostMetres(parameters);
+  }
+
+  private static double metres(List<Geometry> shapes) {
+    return shapes.stream().mapToDouble(Geometry::getLength).sum()
+        * Wgs84.metresPerDegreeOfLatitude(0);
+  }
+
+  private static long mostMetres(Parameters parameters) {
+    return (long) MAX_OUTLINE_CELLS * parameters.minCell();
   }
 
   /** Whether a shape in degrees has any ground in a service area. */
