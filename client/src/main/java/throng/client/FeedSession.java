@@ -9,9 +9,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Due;
+import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.Origin;
 import throng.model.ClockSource;
@@ -95,13 +95,29 @@ final class FeedSession {
     }
 
     @Override
-    public List<Account> accounts(long until) {
-      return accumulator.readParts(parts -> parts.between(proxies.published(), until));
+    public boolean accountsChanged(long until) {
+      return accumulator.readParts(
+          parts -> {
+            parts.forgetBefore(proxies.published());
+            return parts.changedBefore(until);
+          });
     }
 
     @Override
-    public Origin origin() {
-      return accumulator.readParts(HeldParts::origin);
+    public Progress next(Progress last, long epoch, boolean done) {
+      boolean paged = proxies.takePages();
+      List<Due> due = due(Long.MAX_VALUE);
+      return accumulator.readParts(
+          parts ->
+              new Progress(
+                  last.feed(),
+                  last.revision() + 1,
+                  epoch,
+                  done,
+                  parts.origin(),
+                  due,
+                  paged ? List.of() : parts.unpacked(),
+                  paged ? parts.pages() : List.of()));
     }
   }
 
@@ -235,6 +251,7 @@ final class FeedSession {
 
   private void restarted(String proxy) {
     sender.restarted(proxy);
+    progressReporter.restarted(proxy);
   }
 
   private void tick() {

@@ -1,13 +1,23 @@
 package throng.client;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
+import throng.client.wire.AccountPage;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Origin;
 import throng.model.Epochs;
@@ -21,6 +31,16 @@ final class HeldParts {
   /** They are declared until their epochs are published. */
   private final Map<Integer, PartAccounts> released = new TreeMap<>();
 
+  /** By epoch, the accounts as they were last packed. */
+  private final NavigableMap<Long, AccountPage> pages = new TreeMap<>();
+
+  /** The epochs whose accounts are no longer as in their page. */
+  private final NavigableSet<Long> changed = new TreeSet<>();
+
+  /** The last epochs that every held part has an account of. The loop asks many times a second. */
+  private final Queue<Long> opened = EvictingQueue.create(2);
+
+  private long revision;
   private Origin origin;
   private @Nullable PartAccounts current;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
@@ -29,7 +49,7 @@ final class HeldParts {
     this.origin = origin;
     this.epochs = epochs;
     if (part != FeedSource.NO_PART) {
-      current = new PartAccounts(part, epochs);
+      current = new PartAccounts(part, epochs, changed::add);
       current.describe(origin.parts() > 0 && !origin.request(), false);
       held.put(part, current);
     }
@@ -51,7 +71,7 @@ final class HeldParts {
     for (int part : parts) {
       PartAccounts accounts = released.remove(part);
       if (accounts == null) {
-        accounts = new PartAccounts(part, epochs);
+        accounts = new PartAccounts(part, epochs, changed::add);
       }
       if (!before.contains(part)) {
         accounts.restart();
@@ -60,6 +80,7 @@ final class HeldParts {
       held.put(part, accounts);
     }
     released.keySet().removeIf(part -> part >= count);
+    opened.clear();
     current = null;
   }
 
@@ -73,7 +94,7 @@ final class HeldParts {
 
   /** The next rows go into accounts that are never declared. */
   void turnToPastOf(int part) {
-    current = new PartAccounts(of(part).part, epochs);
+    current = new PartAccounts(of(part).part, epochs, epoch -> {});
   }
 
   PartAccounts of(int part) {
@@ -95,24 +116,62 @@ final class HeldParts {
   }
 
   void follow(long maxDelay) {
-    maxDelayMillis = maxDelay;
-    held.values().forEach(accounts -> accounts.follow(maxDelay));
+    if (maxDelay != maxDelayMillis) {
+      maxDelayMillis = maxDelay;
+      held.values().forEach(accounts -> accounts.follow(maxDelay));
+    }
   }
 
   void hold(long epoch) {
-    held.values().forEach(accounts -> accounts.hold(epoch));
+    if (!opened.contains(epoch)) {
+      opened.add(epoch);
+      held.values().forEach(accounts -> accounts.hold(epoch));
+    }
   }
 
-  /** As {@link PartAccounts#between}. Each part keeps as many epochs as one call can carry. */
-  List<Account> between(long from, long until) {
-    int most =
-        Math.min(
-            Progress.keptEpochs(epochs),
-            Progress.MAX_ACCOUNTS / Math.max(1, held.size() + released.size()));
-    released.values().removeIf(accounts -> accounts.between(from, Long.MAX_VALUE, most).isEmpty());
+  /** Forgets the epochs before one, and the oldest of those that are too many. */
+  void forgetBefore(long from) {
+    NavigableSet<Long> all = new TreeSet<>(Sets.union(pages.keySet(), changed));
+    long through = Epochs.NONE;
+    while (!all.isEmpty() && (all.first() < from || all.size() > Progress.keptEpochs(epochs))) {
+      through = all.first();
+      all.remove(through);
+    }
+    if (through != Epochs.NONE) {
+      long last = through;
+      pages.headMap(last, true).clear();
+      changed.headSet(last, true).clear();
+      held.values().forEach(accounts -> accounts.forgetThrough(last));
+      released.values().removeIf(accounts -> accounts.forgetThrough(last));
+    }
+  }
+
+  /** Whether an account of an epoch before one has changed since the last {@link #pages}. */
+  boolean changedBefore(long until) {
+    return changed.lower(until) != null;
+  }
+
+  /** In order of their epochs. Only those that have changed are packed anew. */
+  List<AccountPage> pages() {
+    for (long epoch : changed) {
+      pages.put(epoch, AccountPage.of(epoch, ++revision, accountsOf(epoch)));
+    }
+    changed.clear();
+    return List.copyOf(pages.values());
+  }
+
+  /** For proxies that read no pages: those of the newest epochs, as many as one call can carry. */
+  List<Account> unpacked() {
     List<Account> all = new ArrayList<>();
-    held.values().forEach(accounts -> all.addAll(accounts.between(from, until, most)));
-    released.values().forEach(accounts -> all.addAll(accounts.between(from, until, most)));
-    return all;
+    pages().forEach(page -> all.addAll(accountsOf(page.epoch())));
+    return all.subList(Math.max(0, all.size() - Progress.MAX_ACCOUNTS), all.size());
+  }
+
+  private List<Account> accountsOf(long epoch) {
+    return Stream.concat(held.values().stream(), released.values().stream())
+        .map(accounts -> accounts.take(epoch))
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparingInt(Account::part))
+        .toList();
   }
 }

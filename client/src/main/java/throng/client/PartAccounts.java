@@ -1,9 +1,9 @@
 package throng.client;
 
 import com.google.common.math.LongMath;
-import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Reread;
@@ -26,6 +26,7 @@ final class PartAccounts {
 
   final int part;
   private final Epochs epochs;
+  private final LongConsumer onChange;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
 
   /** The rows that came before the feed knew the time. They go into its first epoch. */
@@ -82,37 +83,38 @@ final class PartAccounts {
     long unread;
     @Nullable Reread reread;
 
-    /** Null while it is out of date. The feed compares finished accounts many times a second. */
-    @Nullable Account made;
+    long epoch;
 
-    Account account(long epoch, int part) {
-      if (made == null) {
-        made =
-            new Account(
-                epoch,
-                part,
-                received,
-                refused,
-                skipped,
-                delayed,
-                nameless,
-                leftOut,
-                arrivals.span(),
-                stretches.list(),
-                unread > (received + leftOut) / GAP_ONE_IN,
-                awaited,
-                scattered,
-                used,
-                times.span(),
-                holeMillis,
-                silenceMillis,
-                reread);
-      }
-      return made;
+    /** Whether its epoch is known to have changed, since its account was last taken. */
+    boolean noted;
+
+    Account take(int part) {
+      noted = false;
+      return new Account(
+          epoch,
+          part,
+          received,
+          refused,
+          skipped,
+          delayed,
+          nameless,
+          leftOut,
+          arrivals.span(),
+          stretches.list(),
+          unread > (received + leftOut) / GAP_ONE_IN,
+          awaited,
+          scattered,
+          used,
+          times.span(),
+          holeMillis,
+          silenceMillis,
+          reread);
     }
   }
 
-  PartAccounts(int part, Epochs epochs) {
+  /** {@code onChange} hears the epoch of each account that is no longer as it was last taken. */
+  PartAccounts(int part, Epochs epochs, LongConsumer onChange) {
+    this.onChange = onChange;
     this.part = part;
     this.epochs = epochs;
   }
@@ -167,7 +169,7 @@ final class PartAccounts {
       entry.used = used;
       entry.awaited = awaited;
       entry.scattered = scattered;
-      entry.made = null;
+      changed(entry);
     }
     return entry;
   }
@@ -226,15 +228,17 @@ final class PartAccounts {
     entry.unread = LongMath.saturatedAdd(entry.unread, records);
   }
 
-  /** The accounts of the epochs from one and before another. Earlier ones are forgotten. */
-  List<Account> between(long from, long until, int maxEpochs) {
-    while (!entries.isEmpty() && (entries.firstKey() < from || entries.size() > maxEpochs)) {
-      entries.pollFirstEntry();
-      lastUntil = NEVER;
-    }
-    return entries.headMap(until).entrySet().stream()
-        .map(each -> each.getValue().account(each.getKey(), part))
-        .toList();
+  /** The account of an epoch, if it has one. */
+  @Nullable Account take(long epoch) {
+    Entry entry = entries.get(epoch);
+    return entry == null ? null : entry.take(part);
+  }
+
+  /** Forgets the epochs up to one, and says whether none is left. */
+  boolean forgetThrough(long epoch) {
+    entries.headMap(epoch, true).clear();
+    lastUntil = NEVER;
+    return entries.isEmpty();
   }
 
   private Entry arrived(long arrivalMillis, long timeMillis) {
@@ -255,8 +259,15 @@ final class PartAccounts {
       entry.times.add(time);
       newestTime = Math.max(newestTime, time);
     }
-    entry.made = null;
+    changed(entry);
     return entry;
+  }
+
+  private void changed(Entry entry) {
+    if (!entry.noted && !entry.equals(untimed)) {
+      entry.noted = true;
+      onChange.accept(entry.epoch);
+    }
   }
 
   /** A row that comes while the feed does not know the time may be from next year. */
@@ -283,12 +294,13 @@ final class PartAccounts {
   }
 
   private Entry newEntry(long millis) {
-    Entry entry = untimed;
-    if (entry == null) {
-      return new Entry();
+    Entry entry = untimed == null ? new Entry() : untimed;
+    if (untimed != null) {
+      untimed = null;
+      entry.arrivals.add(millis);
     }
-    untimed = null;
-    entry.arrivals.add(millis);
+    entry.epoch = epochs.at(millis);
+    changed(entry);
     return entry;
   }
 }

@@ -1,19 +1,22 @@
 package throng.client;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
-import throng.client.wire.Account;
+import throng.client.wire.AccountPage;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Origin;
 import throng.model.Node;
 import throng.model.Quorum;
+import throng.net.CallException;
 import throng.net.loop.Loop;
 
 /** Tells every proxy how far this feed has got, what it has received, and how much it has sent. */
@@ -37,6 +40,9 @@ final class ProgressReporter {
   /** The proxies that were too busy for the last change. */
   private final Set<String> owed = new HashSet<>();
 
+  /** By proxy, the revision up to which it has the pages. */
+  private final Map<String, Long> pagesThrough = new HashMap<>();
+
   /** The revision of the last change that could not wait. */
   private long changedIn;
 
@@ -44,9 +50,11 @@ final class ProgressReporter {
   interface Declarations {
     List<Due> due(long until);
 
-    List<Account> accounts(long until);
+    /** Whether an account is not as it was in the last {@link #next}. */
+    boolean accountsChanged(long until);
 
-    Origin origin();
+    /** All that there is to declare now. */
+    Progress next(Progress last, long epoch, boolean done);
   }
 
   ProgressReporter(
@@ -77,31 +85,17 @@ final class ProgressReporter {
     boolean request = progress.origin().request();
     long passed = done || request ? Long.MAX_VALUE : epoch;
     boolean changed =
-        epoch != progress.epoch()
+        declarations.accountsChanged(passed)
+            || epoch != progress.epoch()
             || done != progress.done()
-            || !declarations.due(passed).equals(before(passed, progress.due(), Due::epoch))
             || !declarations
-                .accounts(passed)
-                .equals(before(passed, progress.accounts(), Account::epoch));
+                .due(passed)
+                .equals(progress.due().stream().filter(each -> each.epoch() < passed).toList());
     long renew = joined.isDone() ? RENEW_MILLIS : RENEW_MILLIS / 5;
     if (!changed && (request || loop.elapsedMillis() - toldAt < renew)) {
       return;
     }
-    // The reading thread may change the number of parts between these two calls.
-    Origin origin = declarations.origin();
-    List<Account> accounts =
-        declarations.accounts(Long.MAX_VALUE).stream()
-            .filter(each -> each.part() < Math.max(1, origin.parts()))
-            .toList();
-    progress =
-        new Progress(
-            progress.feed(),
-            progress.revision() + 1,
-            epoch,
-            done,
-            origin,
-            declarations.due(Long.MAX_VALUE),
-            accounts);
+    progress = declarations.next(progress, epoch, done);
     if (changed) {
       informed.clear();
       changedIn = progress.revision();
@@ -118,15 +112,34 @@ final class ProgressReporter {
 
   private void call(Node proxy) {
     Progress told = progress;
+    long had = pagesThrough.getOrDefault(proxy.name(), 0L);
+    // A proxy forgets a run whose epochs are all decided, so the newest page always goes.
+    List<AccountPage> lacking =
+        told.pages().stream()
+            .filter(page -> page.revision() > had || page.equals(Iterables.getLast(told.pages())))
+            .toList();
     calls.add(proxy.name());
     owed.remove(proxy.name());
     loop.when(
-        proxies.call(proxy, FeedProtocol.PROGRESS, told),
+        proxies.call(proxy, FeedProtocol.PROGRESS, told.with(told.accounts(), lacking)),
         empty -> {
+          // If it has restarted meanwhile, it may lack the pages that this call left out.
+          if (pagesThrough.getOrDefault(proxy.name(), 0L) >= had) {
+            lacking.forEach(page -> pagesThrough.merge(proxy.name(), page.revision(), Math::max));
+          }
           ended(proxy);
           heard(proxy, told);
         },
-        failure -> ended(proxy));
+        failure -> {
+          if (failure.code() == CallException.Code.UNREACHABLE) {
+            restarted(proxy.name());
+          }
+          ended(proxy);
+        });
+  }
+
+  void restarted(String proxy) {
+    pagesThrough.remove(proxy);
   }
 
   private void ended(Node proxy) {
@@ -134,10 +147,6 @@ final class ProgressReporter {
     if (owed.contains(proxy.name())) {
       call(proxy);
     }
-  }
-
-  private static <T> List<T> before(long epoch, List<T> told, ToLongFunction<T> epochOf) {
-    return told.stream().filter(each -> epochOf.applyAsLong(each) < epoch).toList();
   }
 
   private boolean informedOrSilent(Node proxy) {

@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.FeedProtocol.Watch;
 import throng.client.wire.OptOutProtocol;
@@ -170,6 +171,11 @@ final class ProxyMetadata {
   /** Whether every proxy reads a parcel's label. */
   boolean takeLabels() {
     return clusterVersion >= Build.VERSION_7;
+  }
+
+  /** Whether every proxy reads {@link Progress#pages}. */
+  boolean takePages() {
+    return clusterVersion >= Build.VERSION_8;
   }
 
   long published() {

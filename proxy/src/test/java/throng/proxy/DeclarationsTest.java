@@ -53,6 +53,9 @@ class DeclarationsTest {
   /** By proxy and run, the newest that accounts for {@link #EPOCH}. */
   private final Table<String, Long, Progress> heard = HashBasedTable.create();
 
+  /** By proxy and run, all that it has been told. */
+  private final Table<String, Long, Progress> all = HashBasedTable.create();
+
   private final List<Parcel> parcels = new ArrayList<>();
 
   private void start(ClockSource clock) {
@@ -61,6 +64,8 @@ class DeclarationsTest {
     world.tap(
         call -> {
           call.request(FeedProtocol.PROGRESS)
+              .map(told -> all.row(call.to()).merge(told.feed(), told, Progress::merge))
+              .map(Progress::unpacked)
               .filter(progress -> !progress.accountsOf(EPOCH).isEmpty())
               .ifPresent(progress -> heard.put(call.to(), progress.feed(), progress));
           call.request(FeedProtocol.SUBMIT).ifPresent(batch -> parcels.addAll(batch.parcels()));

@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -14,6 +15,7 @@ import throng.client.FeedSource;
 import throng.client.Report;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Label.Kind;
+import throng.client.wire.Origin;
 import throng.client.wire.Rows;
 import throng.model.Bounds;
 import throng.net.rpc.Codec;
@@ -88,6 +90,45 @@ class FeedMessagesTest {
     runSending(40);
 
     assertThat(largestProgress).isLessThan(full + 50).isLessThan(8000);
+  }
+
+  @Test
+  void idlePartsTakeNoRoomInAFeedsProgress() {
+    Feed reader = readerOfAllParts();
+    for (int second = 0; second < 30; second++) {
+      reader.parts().turnTo(500);
+      reader.offer(0, report(0, world.nowMillis()));
+      world.runFor(1000);
+    }
+
+    assertThat(largestProgress).isBetween(100, 1000);
+  }
+
+  @Test
+  void theAccountsOfManyPartsDoNotGrowWhileNothingIsPublished() {
+    Feed reader = readerOfAllParts();
+    runSendingThroughAllParts(reader, 3);
+    int onTime = largestProgress;
+    cluster.storage.forEach(server -> server.crash());
+    runSendingThroughAllParts(reader, 8);
+
+    assertThat(largestProgress).isLessThan(onTime + 1000).isLessThan(40 * Origin.MAX_PARTS);
+  }
+
+  private Feed readerOfAllParts() {
+    Feed reader = cluster.feed("b", FeedSource.named("topic").shared(), (t, e, v, sent, at) -> {});
+    reader.parts().hold(ContiguousSet.closedOpen(0, Origin.MAX_PARTS), Origin.MAX_PARTS);
+    return reader;
+  }
+
+  private void runSendingThroughAllParts(Feed reader, int epochs) {
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      for (int part = 0; part < Origin.MAX_PARTS; part++) {
+        reader.parts().turnTo(part);
+        reader.offer(0, report(part, world.nowMillis()));
+      }
+      world.runFor(10_000);
+    }
   }
 
   @Test

@@ -84,4 +84,29 @@ public record Account(
     Preconditions.checkArgument(
         stretches.size() <= MAX_STRETCHES, "an account has too many stretches");
   }
+
+  /** The same, of another part. */
+  Account ofPart(int other) {
+    return other == part
+        ? this
+        : new Account(
+            epoch,
+            other,
+            received,
+            refused,
+            skipped,
+            delayed,
+            nameless,
+            leftOut,
+            arrivals,
+            stretches,
+            gap,
+            awaited,
+            scattered,
+            used,
+            times,
+            holeMillis,
+            silenceMillis,
+            reread);
+  }
 }

@@ -1,14 +1,19 @@
 package throng.client.wire;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Iterables;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Build;
 import throng.model.CellSet;
@@ -124,6 +129,8 @@ public final class FeedProtocol {
    * @param due for each epoch from the newest published, up to about {@link #keptEpochs}. One that
    *     it has not passed is as of the last second.
    * @param accounts for the same epochs, and each part that it held in them
+   * @param pages from cluster version 8, in place of {@code accounts}, in order of their epochs. A
+   *     proxy is sent the newest, and those that it lacks.
    */
   public record Progress(
       @JsonDeserialize(using = FeedId.class) long feed,
@@ -132,12 +139,16 @@ public final class FeedProtocol {
       boolean done,
       Origin origin,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Due> due,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Account> accounts) {
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Account> accounts,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<AccountPage> pages) {
     public static final int MAX_EPOCHS = 128;
+
+    /** The most that a feed may send without pages. */
     public static final int MAX_ACCOUNTS = 8 * Origin.MAX_PARTS;
 
-    /** Proxies give up on an epoch sooner, so older accounts are of no use. */
-    private static final long KEPT_MILLIS = 120_000;
+    /** Proxies give up on an epoch sooner, under the longest grace too. */
+    private static final long KEPT_MILLIS = 125_000;
 
     /** A replay may be so far ahead of what is published, however long its epochs. */
     private static final int LEAST_EPOCHS = 12;
@@ -146,12 +157,51 @@ public final class FeedProtocol {
       Preconditions.checkArgument(
           feed == origin.feed((int) feed), "a feed's id starts with its source's number");
       Preconditions.checkArgument(
-          due.size() <= MAX_EPOCHS && accounts.size() <= MAX_ACCOUNTS, "too many epochs");
+          due.size() <= MAX_EPOCHS && pages.size() <= MAX_EPOCHS, "too many epochs");
       Preconditions.checkArgument(
           accounts.stream().allMatch(each -> each.part() < Math.max(1, origin.parts())),
           "an account is of a part that the source does not have");
       due = List.copyOf(due);
       accounts = List.copyOf(accounts);
+      pages = List.copyOf(pages);
+    }
+
+    /** With no pages. */
+    public Progress(
+        long feed,
+        long revision,
+        long epoch,
+        boolean done,
+        Origin origin,
+        List<Due> due,
+        List<Account> accounts) {
+      this(feed, revision, epoch, done, origin, due, accounts, List.of());
+    }
+
+    public Progress with(List<Account> otherAccounts, List<AccountPage> otherPages) {
+      return new Progress(feed, revision, epoch, done, origin, due, otherAccounts, otherPages);
+    }
+
+    /** The later of two words of one run, with the newest page of each epoch from either. */
+    public Progress merge(Progress other) {
+      NavigableMap<Long, AccountPage> newest = new TreeMap<>();
+      for (AccountPage page : Iterables.concat(pages, other.pages)) {
+        newest.merge(page.epoch(), page, (one, two) -> two.revision() > one.revision() ? two : one);
+      }
+      while (newest.size() > MAX_EPOCHS) {
+        newest.pollFirstEntry();
+      }
+      Progress later = other.revision >= revision ? other : this;
+      return later.with(later.accounts, List.copyOf(newest.values()));
+    }
+
+    /** With its pages as accounts. The source may have fewer parts than when a page was made. */
+    public Progress unpacked() {
+      Stream<Account> paged =
+          pages.stream()
+              .flatMap(page -> page.accounts().stream())
+              .filter(each -> each.part() < Math.max(1, origin.parts()));
+      return with(Stream.concat(accounts.stream(), paged).toList(), List.of());
     }
 
     /** How many epochs a run accounts for while none is published. */

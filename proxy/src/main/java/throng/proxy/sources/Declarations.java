@@ -4,14 +4,12 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -95,13 +93,16 @@ final class Declarations {
   /** The newest word of each run whose certificate holds, by its source's name. */
   static SortedMap<String, List<Progress>> runsBySource(EpochFacts facts) {
     Map<Long, Progress> newest = new TreeMap<>();
-    BinaryOperator<Progress> later =
-        BinaryOperator.maxBy(Comparator.comparingLong(Progress::revision));
-    facts.news().forEach(news -> news.runs().forEach(run -> newest.merge(run.feed(), run, later)));
+    facts
+        .news()
+        .forEach(
+            news -> news.runs().forEach(run -> newest.merge(run.feed(), run, Progress::merge)));
     SortedMap<String, List<Progress>> bySource = new TreeMap<>();
     for (Progress run : newest.values()) {
       if (!facts.catalog().revoked().contains(run.origin().certificate())) {
-        bySource.computeIfAbsent(run.origin().source(), unused -> new ArrayList<>()).add(run);
+        bySource
+            .computeIfAbsent(run.origin().source(), unused -> new ArrayList<>())
+            .add(run.unpacked());
       }
     }
     return bySource;
