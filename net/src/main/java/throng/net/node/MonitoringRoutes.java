@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.rpc.CallServer;
 import throng.net.rpc.VersionCheck;
 import throng.net.tls.Credentials;
 import throng.net.tls.Identity;
@@ -34,6 +35,7 @@ final class MonitoringRoutes {
   private final Credentials credentials;
   private final Service service;
   private final VersionCheck versions;
+  private final CallServer calls;
   private final boolean loopback;
 
   /** Made at the first scrape, since it loads the JVM's management classes. */
@@ -44,11 +46,13 @@ final class MonitoringRoutes {
       Credentials credentials,
       Service service,
       VersionCheck versions,
+      CallServer calls,
       boolean loopback) {
     this.context = context;
     this.credentials = credentials;
     this.service = service;
     this.versions = versions;
+    this.calls = calls;
     this.loopback = loopback;
   }
 
@@ -65,6 +69,7 @@ final class MonitoringRoutes {
     Instant expiry = Comparators.min(credentials.expiry(), credentials.httpsKeyManager().expiry());
 
     List<String> problems = new ArrayList<>(own.problems());
+    problems.addAll(calls.problems());
     if (expiry.minus(Identity.EXPIRY_NOTICE).toEpochMilli() <= context.loop().wallMillis()) {
       problems.add(NodeStatus.RENEWAL + expiry);
     }

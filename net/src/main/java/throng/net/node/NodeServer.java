@@ -242,7 +242,7 @@ public final class NodeServer implements AutoCloseable {
       loop.sleepWhenIdle();
     }
     MonitoringRoutes monitoring =
-        new MonitoringRoutes(context, credentials, started, versions, loopback);
+        new MonitoringRoutes(context, credentials, started, versions, calls, loopback);
     dispatcher.answer(NodeStatus.METHOD, request -> monitoring.status());
     monitoring.addTo(routes);
     http.registerMetrics(context.metrics());

@@ -1,7 +1,5 @@
 package throng.net.rpc;
 
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -15,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
@@ -31,9 +30,6 @@ import throng.net.tls.Tls;
 public final class CallServer {
   /** Past this, the oldest handshake is dropped, so that idle strangers can't shut callers out. */
   static final int MAX_HANDSHAKES = 512;
-
-  /** Each role has its own share, so that one can't use up another's. */
-  static final int MAX_LINKS_PER_ROLE = 1024;
 
   /** For all links together. The rest is for buffers' slack, copies under TLS, and other calls. */
   private static final long MAX_BUFFERED_BYTES = PlatformDependent.maxDirectMemory() / 5 * 2;
@@ -55,7 +51,7 @@ public final class CallServer {
   private final SslContext tls;
   private final Set<InboundLink> handshaking = new LinkedHashSet<>();
   private final Set<InboundLink> admitted = new HashSet<>();
-  private final Multiset<Role> roles = EnumMultiset.create(Role.class);
+  private final LinkQuota quota = new LinkQuota(Runtime.getRuntime().maxMemory());
   private final Map<Role, MemoryBudget> callBudgets = new EnumMap<>(Role.class);
   private long bufferedBytes;
 
@@ -88,13 +84,23 @@ public final class CallServer {
     return Frames.greeting(greeting.encode());
   }
 
+  /** Why a caller gets no link now. Its own stays among the handshakes, so that it can be told. */
+  Optional<String> refusalOf(Identity caller) {
+    return quota.isFull(caller.role()) && !credentials.isRevoked(caller)
+        ? Optional.of(quota.refusal(caller.role()))
+        : Optional.empty();
+  }
+
+  /** What the operator must mend. */
+  public List<String> problems() {
+    return quota.problems();
+  }
+
   boolean admit(InboundLink link, Identity caller) {
-    if (!handshaking.remove(link)
-        || credentials.isRevoked(caller)
-        || roles.count(caller.role()) >= MAX_LINKS_PER_ROLE) {
+    if (!handshaking.remove(link) || credentials.isRevoked(caller)) {
       return false;
     }
-    roles.add(caller.role());
+    quota.add(caller.role());
     credentials.clients().connected(caller);
     return admitted.add(link);
   }
@@ -118,7 +124,7 @@ public final class CallServer {
     LOG.debug("a link from {} closed: {}", caller == null ? "a stranger" : caller, reason);
     handshaking.remove(link);
     if (admitted.remove(link) && caller != null) {
-      roles.remove(caller.role());
+      quota.remove(caller.role());
     }
   }
 

@@ -27,6 +27,10 @@ final class InboundLink extends Link {
   private final Coder coder;
   private final Role self;
   private @Nullable Identity caller;
+
+  /** In place of the caller, if the node had no room for it. */
+  private @Nullable Identity refused;
+
   private CompletableFuture<?> lastLarge = CompletableFuture.completedFuture(null);
   private int calls;
   private long callBytes;
@@ -53,6 +57,11 @@ final class InboundLink extends Link {
 
   @Override
   int onPeer(Identity peer) {
+    if (server.refusalOf(peer).isPresent()) {
+      refused = peer;
+      say(server.greeting());
+      return STRANGER_BODY;
+    }
     if (!server.admit(this, peer)) {
       close("not admitted");
       return 0;
@@ -66,6 +75,12 @@ final class InboundLink extends Link {
   void onFrame(byte kind, int method, int id, ByteBuf body) {
     if (kind == Frames.CALL && caller != null) {
       take(caller, method, id, body);
+    } else if (kind == Frames.CALL && refused != null) {
+      server
+          .refusalOf(refused)
+          .ifPresentOrElse(
+              why -> say(Frames.failure(id, new CallException(Code.UNREACHABLE, why))),
+              () -> close("there is room for a new link"));
     } else if (kind == Frames.PING) {
       say(Frames.signal(Frames.ALIVE));
     } else {
