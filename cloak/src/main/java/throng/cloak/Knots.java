@@ -63,6 +63,14 @@ public final class Knots {
     return blend(key, part, new long[] {name(scale, index)}, new double[] {1});
   }
 
+  /** Each {@link #gaussian} of up to 16 {@linkplain #name names}, by one call of the cipher. */
+  public void gaussians(long key, int part, long[] names, double[] into) {
+    encrypt(key, part, names);
+    for (int i = 0; i < names.length; i++) {
+      into[i] = normal(uniform(i));
+    }
+  }
+
   /**
    * A draw by Commons RNG's sampler, from the AES blocks that a name begins. A formal guarantee
    * can't rest on interpolated quantiles: an error of 0.00001 changes a rounded number's chance by
@@ -81,7 +89,7 @@ public final class Knots {
     return ZigguratSampler.NormalizedGaussian.of(bits).sample();
   }
 
-  static long name(int scale, long index) {
+  public static long name(int scale, long index) {
     return ((long) Objects.checkIndex(scale, SCALES) << INDEX_BITS)
         | (index & ((1L << INDEX_BITS) - 1));
   }

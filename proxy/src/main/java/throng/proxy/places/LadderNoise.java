@@ -1,5 +1,6 @@
 package throng.proxy.places;
 
+import java.util.Arrays;
 import throng.cloak.Knots;
 
 /**
@@ -19,14 +20,26 @@ final class LadderNoise {
   private final long[] starts;
   private final long end;
 
+  /** The knots around the end, two for each scale, and one key's values of them. */
+  private final long[] endNames = new long[2 * END_SCALES.length];
+
+  private final double[] atEnds = new double[endNames.length];
+  private long drawn;
+
   LadderNoise(Knots knots, long[] starts, long end) {
     this.knots = knots;
     this.starts = starts;
     this.end = end;
+    Arrays.setAll(endNames, i -> Knots.name(i / 2, Math.floorDiv(end, END_SCALES[i / 2]) + i % 2));
   }
 
-  /** For each start. The key is under 2<sup>24</sup>. */
-  double[] draw(int key) {
+  /** How many knots it has drawn. */
+  long drawn() {
+    return drawn;
+  }
+
+  /** For each start from one on, and 0 for those before. The key is under 2<sup>24</sup>. */
+  double[] draw(int key, int first) {
     double[] noise = new double[starts.length];
     for (int layer = 0; layer < START_SCALES.length; layer++) {
       int scale = START_SCALES[layer];
@@ -34,7 +47,7 @@ final class LadderNoise {
       long index = Long.MAX_VALUE;
       double low = 0;
       double high = 0;
-      for (int i = 0; i < starts.length; i++) {
+      for (int i = first; i < starts.length; i++) {
         long below = Math.floorDiv(starts[i], scale);
         if (below != index) {
           high = scale == 1 ? 0 : below + 1 == index ? low : alongEnds(key, layer, below + 1);
@@ -49,13 +62,11 @@ final class LadderNoise {
 
   /** The sum over the scales of ends, at one knot of the starts. */
   private double alongEnds(int key, int layer, long startIndex) {
-    long name = startIndex << 24 | key;
+    knots.gaussians(startIndex << 24 | key, layer, endNames, atEnds);
+    drawn += atEnds.length;
     double sum = 0;
     for (int i = 0; i < END_SCALES.length; i++) {
-      int scale = END_SCALES[i];
-      long below = Math.floorDiv(end, scale);
-      double high = end % scale == 0 ? 0 : knots.gaussian(name, layer, i, below + 1);
-      sum += blend(knots.gaussian(name, layer, i, below), high, end, scale);
+      sum += blend(atEnds[2 * i], atEnds[2 * i + 1], end, END_SCALES[i]);
     }
     return sum;
   }

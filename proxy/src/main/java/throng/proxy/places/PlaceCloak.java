@@ -37,7 +37,7 @@ public final class PlaceCloak {
   private final List<SmoothNoise> threshold;
   private final List<SmoothNoise> notes;
 
-  private PlaceCloak(int k, Holdback holdback, PlaceIndex index, long epoch, PlaceTally tally) {
+  PlaceCloak(int k, Holdback holdback, PlaceIndex index, long epoch, PlaceTally tally) {
     this.k = k;
     this.index = index;
     epochs = index.epochs();
@@ -62,12 +62,19 @@ public final class PlaceCloak {
       int partition,
       PlaceIndex index,
       List<PlaceTally> tallies) {
-    PlaceTally tally = PlaceTally.sum(tallies);
-    PlaceCloak cloak = new PlaceCloak(k, holdback, index, epoch, tally);
-    long slot = index.epochs().slot(epoch);
+    return new PlaceCloak(k, holdback, index, epoch, PlaceTally.sum(tallies)).block(partition);
+  }
+
+  /** The work of its ladders so far, in knots. */
+  long ladderKnots() {
+    return ladder.drawn();
+  }
+
+  PlaceBlock block(int partition) {
+    long slot = epochs.slot(epoch);
     List<PlaceBlock.Entry> entries = new ArrayList<>();
     for (Place place : index.inForce(partition, slot)) {
-      entries.add(cloak.entry(place, index.depth(place.id(), slot)));
+      entries.add(entry(place, index.depth(place.id(), slot)));
     }
     return new PlaceBlock(epoch, partition, tally.since(), entries);
   }
@@ -148,7 +155,12 @@ public final class PlaceCloak {
     }
     int[] counts = tally.visitors(place, starts.length);
     HoldbackSpec spec = PlaceHoldback.VISITORS.spec(depth).scaled(scale);
-    double[] noise = ladder.draw(key);
+    // The counts rise, and those under k are blank whatever their noise. Most places have no other.
+    int first = 0;
+    while (first < counts.length && counts[first] < k) {
+      first++;
+    }
+    double[] noise = ladder.draw(key, first);
     for (int i = 0; i < counts.length; i++) {
       counts[i] = orBlank(counts[i] - spec.at(noise[i]));
     }

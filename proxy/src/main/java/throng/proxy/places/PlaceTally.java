@@ -127,10 +127,9 @@ public final class PlaceTally {
 
   /** In a slot's last epoch, the different phones since each of the ladder's starts. */
   public int[] visitors(int place, int starts) {
-    int[] visitors = new int[starts];
-    for (int start = 0, sum = 0; start < starts; start++) {
-      sum += ladder.get(place, start);
-      visitors[start] = sum;
+    int[] visitors = ladder.row(place, starts);
+    for (int start = 1; start < starts; start++) {
+      visitors[start] += visitors[start - 1];
     }
     return visitors;
   }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
 import throng.cloak.Doubt;
@@ -161,6 +162,27 @@ public final class Cloaker {
     return recent.asMap().computeIfAbsent(work, unused -> loop.offload(cloak));
   }
 
+  /** By partition, side by side: at a slot's end, each busy place draws hundreds of knots. */
+  private static Map<Integer, byte[]> cloakPlaces(
+      CloakTask task,
+      Geography geography,
+      Holdback holdback,
+      ListMultimap<Integer, byte[]> tallies) {
+    return task.partitions().stream().filter(Partitions::holdsPlaces).toList().parallelStream()
+        .collect(
+            Collectors.toMap(
+                partition -> partition,
+                partition ->
+                    PlaceCloak.apply(
+                            geography.rules().k(),
+                            holdback,
+                            task.terms().epoch(),
+                            partition,
+                            geography.places(),
+                            tallies.get(partition).stream().map(PlaceTally::decode).toList())
+                        .encode()));
+  }
+
   private Cloaked cloak(CloakTask task, Geography geography, List<Tallies> fetched) {
     ListMultimap<Integer, byte[]> tallies = MultimapBuilder.hashKeys().arrayListValues().build();
     fetched.forEach(
@@ -168,22 +190,14 @@ public final class Cloaker {
     Rules rules = geography.rules();
     Grid grid = geography.grid();
     Holdback holdback = secret.holdback(rules);
+    Map<Integer, byte[]> ofPlaces = cloakPlaces(task, geography, holdback, tallies);
     List<CloakedBlock> blocks = new ArrayList<>();
     List<DoubtedRegion> doubted = new ArrayList<>();
     List<ThinTiles> thin = new ArrayList<>();
     PlotCounts.Builder present = new PlotCounts.Builder();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
-        List<PlaceTally> places = tallies.get(partition).stream().map(PlaceTally::decode).toList();
-        byte[] block =
-            PlaceCloak.apply(
-                    rules.k(),
-                    holdback,
-                    task.terms().epoch(),
-                    partition,
-                    geography.places(),
-                    places)
-                .encode();
+        byte[] block = Objects.requireNonNull(ofPlaces.get(partition));
         blocks.add(new CloakedBlock(partition, block, 0, 0, 0, new int[0]));
         continue;
       }

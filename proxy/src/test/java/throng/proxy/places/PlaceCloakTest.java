@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 import static throng.proxy.places.VisitsTest.place;
 import static throng.proxy.places.VisitsTest.units;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.math.PairedStatsAccumulator;
 import com.google.common.math.StatsAccumulator;
 import com.google.common.primitives.Ints;
@@ -351,6 +353,39 @@ class PlaceCloakTest {
     assertThat(release(index, 9, kept.tally(), 1, 1).since()).isEqualTo(5);
     PlaceTally sum = PlaceTally.sum(List.of(kept.tally(), PlaceTally.lost(9)));
     assertThat(release(index, 9, sum, 1, 1).since()).isEqualTo(9);
+  }
+
+  @Test
+  void aSlotsEndDrawsNoiseOnlyForPlacesWithACrowd() {
+    PlaceIndex index =
+        new PlaceIndex(
+            EPOCHS,
+            IntStream.range(0, 50).mapToObj(i -> place(i + 1, 400 * i, 400 * i + 300, 0)).toList());
+    PlaceIndex alone = nested(1);
+
+    assertThat(knots(index, K - 1)).isZero();
+    assertThat(knots(index, 1000)).isPositive().isEqualTo(knots(alone, 1000));
+  }
+
+  private static long knots(PlaceIndex index, int phones) {
+    PlaceTally tally = crowd(Watched.NONE, index, END_OF_SLOT, phones).tally();
+    PlaceCloak cloak = new PlaceCloak(K, new Holdback(new byte[1], 1), index, END_OF_SLOT, tally);
+    cloak.block(PlaceBlock.FIRST_PARTITION);
+    return cloak.ladderKnots();
+  }
+
+  /** The digest is of what release 0.7.0 gives, whose proxies may cloak the same epoch. */
+  @Test
+  void aLadderThatBeginsWithBlanksKeepsItsNoise() {
+    PlaceIndex index = nested(1);
+    Watched visits = crowd(Watched.NONE, index, END_OF_SLOT - 2000, 1000);
+    Hasher blocks = Hashing.murmur3_32_fixed().newHasher();
+    for (long epoch = END_OF_SLOT - 1980; epoch < END_OF_SLOT + 7000; epoch += 30) {
+      visits = crowd(visits, index, epoch, 5);
+      blocks.putBytes(release(index, epoch, visits.tally(), 7, 1).encode());
+    }
+
+    assertThat(blocks.hash().asInt()).isEqualTo(-317653688);
   }
 
   private static PlaceIndex nested(int depth) {
