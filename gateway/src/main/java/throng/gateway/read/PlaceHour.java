@@ -48,7 +48,7 @@ record PlaceHour(
    * @param heard the share that neither that nor a fault kept out; 0 if it is unknown
    * @param kept the share that was not shed, and had a position
    */
-  record Conditions(Rules rules, double admitted, double heard, Approximation kept) {
+  record Conditions(Rules rules, double admitted, double heard, Approximation kept, int estimator) {
     static Conditions of(EpochTotals.V2 totals) {
       double admitted = AreaEstimator.admitted(totals);
       double reached = Math.round(PARTS * totals.overallCoverage() / admitted) / PARTS;
@@ -58,14 +58,15 @@ record PlaceHour(
           totals.rules(),
           admitted,
           admitted * reached,
-          Approximation.between(1 / crowded, placed, 1).times(admitted));
+          Approximation.between(1 / crowded, placed, 1).times(admitted),
+          totals.estimator());
     }
 
     /** The sample of an entry that has notes. */
     PlaceSample noted(long epoch, long since, PlaceBlock.Entry entry) {
       boolean settled = Objects.requireNonNull(entry.notes()).settled();
       return new PlaceSample(
-          epoch, since, entry, rules.k(), rules.holdback(), admitted, kept, settled);
+          epoch, since, entry, rules.k(), rules.holdback(), admitted, kept, settled, estimator);
     }
   }
 
@@ -137,7 +138,15 @@ record PlaceHour(
     Approximation kept =
         Approximation.between(then.admitted * (least > 0 ? least / then.heard : 1), most, highest);
     return new PlaceSample(
-        epoch, since, entry, rules.k(), rules.holdback(), then.admitted, kept, settled);
+        epoch,
+        since,
+        entry,
+        rules.k(),
+        rules.holdback(),
+        then.admitted,
+        kept,
+        settled,
+        then.estimator);
   }
 
   private Stream<Conditions> between(long from, long through) {

@@ -75,6 +75,11 @@ public final class PlaceHours implements PlaceHistory {
     return place;
   }
 
+  @Override
+  public long firstEpoch() {
+    return place.fromSlot() * epochs.perSlot();
+  }
+
   /** An epoch's sample, if the place was counted in it. */
   public @Nullable PlaceSample at(long epoch) {
     Unpacked own = unpacked(epoch);

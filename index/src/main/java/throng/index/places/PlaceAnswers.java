@@ -45,14 +45,23 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
       return Approximation.NOBODY;
     }
     VisitFlow flow = new VisitFlow(epochs, history);
-    return errors.visitors(
+    Approximation counted =
         flow.arrivals(before, last)
-            .plusAlike(new Approximation(0, 0, flow.unseenAtMidnight(before, last)))
-            .within(0, Double.POSITIVE_INFINITY),
-        1,
-        flow.shareAtEdge(before, last),
-        (double) (to - from) * epochs.lengthMillis() / Duration.ofHours(1).toMillis(),
-        Math.max(before.kept().value(), last.kept().value()));
+            .plusAlike(new Approximation(0, 0, flow.unseenAtMidnight(before, last)));
+    double refused = 0;
+    if (last.estimator() >= ArrivalWindow.FIRST_ESTIMATOR) {
+      ArrivalWindow window = new ArrivalWindow(flow, errors.minStayMillis(), before, last);
+      counted = window.lessSeated(counted);
+      refused = window.mostRefused();
+    }
+    Approximation all =
+        errors.visitors(
+            counted.within(0, Double.POSITIVE_INFINITY),
+            1,
+            flow.shareAtEdge(before, last),
+            (double) (to - from) * epochs.lengthMillis() / Duration.ofHours(1).toMillis(),
+            Math.max(before.kept().value(), last.kept().value()));
+    return all.plusAlike(new Approximation(0, 0, refused));
   }
 
   /** Those parts, in order. Each can be counted on a thread of its own, and then all joined. */

@@ -3,6 +3,7 @@ package throng.index.places;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
+import throng.model.Epochs;
 
 /** One place's samples. A gap has none, and nor has an epoch in which it was not in force. */
 public interface PlaceHistory {
@@ -11,6 +12,11 @@ public interface PlaceHistory {
 
   /** The latest in them. */
   @Nullable PlaceSample last(long from, long to);
+
+  /** The epoch from which the place was drawn, which may be before any of its samples. */
+  default long firstEpoch() {
+    return Epochs.NONE;
+  }
 
   /** What lies between the last samples of two slots in a row, if it can tell that quickly. */
   default @Nullable Stretch between(PlaceSample after, PlaceSample before) {

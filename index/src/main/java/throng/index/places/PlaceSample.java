@@ -2,6 +2,7 @@ package throng.index.places;
 
 import java.util.Objects;
 import throng.index.counts.Approximation;
+import throng.model.EpochTotals;
 import throng.model.HoldbackSpec;
 import throng.model.PlaceBlock;
 import throng.model.PlaceHoldback;
@@ -15,6 +16,7 @@ import throng.model.PlaceNotes;
  * @param kept the share of the phones there that are in its numbers. For a while after the share
  *     that is admitted has changed, it may be another.
  * @param settled whether all who are there have had the time to prove the place's {@code min_stay}
+ * @param estimator the one that its manifest names
  */
 public record PlaceSample(
     long epoch,
@@ -24,9 +26,10 @@ public record PlaceSample(
     double holdback,
     double admitted,
     Approximation kept,
-    boolean settled) {
+    boolean settled,
+    int estimator) {
 
-  /** One that has just the phones that were admitted. */
+  /** One that has just the phones that were admitted, under the newest estimator. */
   public PlaceSample(
       long epoch, long since, PlaceBlock.Entry entry, int k, double holdback, double admitted) {
     this(
@@ -37,7 +40,8 @@ public record PlaceSample(
         holdback,
         admitted,
         new Approximation(admitted, 0, 0),
-        entry.notes() == null || entry.notes().settled());
+        entry.notes() == null || entry.notes().settled(),
+        EpochTotals.CURRENT_ESTIMATOR);
   }
 
   StoredCount present() {

@@ -89,7 +89,7 @@ class PresenceRunTest {
       PlaceBlock.Entry entry =
           new PlaceBlock.Entry(
               1, depth, present, visits, ImmutableIntArray.of(), noted ? notes : null);
-      samples.add(new PlaceSample(epoch, 0, entry, k, holdback, admitted, kept, true));
+      samples.add(new PlaceSample(epoch, 0, entry, k, holdback, admitted, kept, true, 3));
     }
     return samples;
   }
