@@ -87,7 +87,7 @@ final class ProxyMetadata {
   private boolean closed;
   private boolean waiting;
   private boolean waited;
-  private int clusterVersion;
+  private volatile int clusterVersion;
   private Map<Long, Integer> admitted = Map.of();
   private volatile Rules rules;
   private volatile SourceStatus source;
@@ -175,6 +175,11 @@ final class ProxyMetadata {
 
   /** Whether every proxy reads {@link Progress#pages}. */
   boolean takePages() {
+    return clusterVersion >= Build.VERSION_8;
+  }
+
+  /** Whether every proxy knows {@link throng.client.wire.Rows#SHARED_POINT}. Any thread may ask. */
+  boolean takeSharedPoints() {
     return clusterVersion >= Build.VERSION_8;
   }
 
@@ -403,7 +408,8 @@ final class ProxyMetadata {
       onRestart.accept(proxy.name());
     }
     link.boot = view.boot();
-    clusterVersion = Math.max(clusterVersion, view.version());
+    int known = clusterVersion;
+    clusterVersion = Math.max(known, view.version());
     optOuts.hear(proxy, view);
     if (view.nowMillis() != View.NO_TIME) {
       // An answer that was held up makes the time look earlier than it is, so the latest wins.

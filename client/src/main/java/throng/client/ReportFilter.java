@@ -130,8 +130,12 @@ final class ReportFilter {
       return null;
     }
     // A cell's point has no speed, so a moving phone is spared the look.
-    if (use == PositionUse.WITHHELD
-        || (Double.isNaN(accuracy) && !(speed > 0) && isShared(phone, lat, lon, epoch))) {
+    boolean shared =
+        use != PositionUse.WITHHELD
+            && Double.isNaN(accuracy)
+            && !(speed > 0)
+            && isShared(phone, lat, lon, epoch);
+    if (use == PositionUse.WITHHELD || (shared && !session.proxies.takeSharedPoints())) {
       addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon), Rows.remainder(lat, lon));
       return null;
     }
@@ -144,7 +148,7 @@ final class ReportFilter {
     int word =
         accuracy > minCell && accuracy <= maxError
             ? CoarseFix.word(accuracy)
-            : Report.velocityWord(speed, heading);
+            : shared ? Rows.SHARED_POINT : Report.velocityWord(speed, heading);
     Verdict refusal =
         session.accumulator.add(
             tag,

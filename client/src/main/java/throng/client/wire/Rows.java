@@ -46,6 +46,12 @@ public final class Rows {
   /** The heading of a report whose velocity is unknown. Its speed is 0, so it counts as still. */
   public static final int NO_VELOCITY = 0xffff;
 
+  /**
+   * The heading of a still report at a point that too many phones share. It is inaccurate. Only
+   * flows take it for a fix, lest one phone change another's trips. It needs cluster version 8.
+   */
+  public static final int SHARED_POINT = 39_999;
+
   /** The bits of a {@link #stamp} below its part. */
   private static final int TIME_BITS = 22;
 

@@ -25,6 +25,7 @@ import throng.proxy.wire.Doubts;
  * @param keptShed whether the tables kept the phones that were shed
  * @param doubts those of its scan's terms; null if there were none
  * @param crowding null unless some proxy is short of room in its tables
+ * @param version that of its scan's terms
  * @param memory null but in the newest decision, and if an earlier release made that
  */
 public record Decision(
@@ -38,7 +39,8 @@ public record Decision(
     boolean keptShed,
     @Nullable SourceMemory memory,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Doubts doubts,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Crowding crowding) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Crowding crowding,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int version) {
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
 
@@ -79,7 +81,8 @@ public record Decision(
         false,
         memory,
         null,
-        null);
+        null,
+        0);
   }
 
   /** Without its memory, which only the next epoch's sealer needs. */
@@ -100,7 +103,8 @@ public record Decision(
         keptShed,
         memory,
         doubts,
-        crowding);
+        crowding,
+        version);
   }
 
   Decision withClosed(Set<Integer> sources) {
@@ -124,7 +128,8 @@ public record Decision(
         keptShed,
         other,
         doubts,
-        crowding);
+        crowding,
+        version);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

@@ -16,6 +16,8 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import throng.cloak.flows.BlindSpell;
 import throng.index.area.ZoneLocator;
 import throng.index.zones.TimeZones;
 import throng.model.Epochs;
@@ -45,8 +47,16 @@ public final class FlowSchedule {
 
   public static final FlowSchedule OFF = new FlowSchedule(List.of(), slot -> ZoneOffset.UTC);
 
-  /** A day with its settings. Its zones are indexed when they are first needed. */
-  public record Day(FlowDay calendar, FlowSettings settings, Supplier<Zones> zones) {}
+  /**
+   * A day with its settings. Its zones and places are indexed when they are first needed.
+   *
+   * @param places by their public ids
+   */
+  public record Day(
+      FlowDay calendar,
+      FlowSettings settings,
+      Supplier<Zones> zones,
+      Supplier<Map<String, Integer>> places) {}
 
   public record Zones(ZoneTree tree, ZoneLocator locator) {}
 
@@ -122,12 +132,19 @@ public final class FlowSchedule {
     }
     FlowDay calendar = FlowDay.at(slot, timeZones);
     FlowSettings settings = FlowSettings.at(changes, calendar.fromSlot());
-    Day day = new Day(calendar, settings, zones(settings));
+    Day day =
+        new Day(calendar, settings, zones(settings), Suppliers.memoize(() -> byPublicId(settings)));
     if (days.size() >= CACHED_DAYS) {
       days.pollFirstEntry();
     }
     days.put(calendar.fromSlot(), day);
     return day;
+  }
+
+  private Map<String, Integer> byPublicId(FlowSettings settings) {
+    return settings.places().stream()
+        .flatMap(id -> place(id).stream())
+        .collect(Collectors.toMap(Place::publicId, Place::id, Math::max));
   }
 
   /** The first hour with flows that ends after a slot, has closed, and is not yet a gap. */
@@ -152,6 +169,46 @@ public final class FlowSchedule {
     return !own.stream().allMatch(place -> followsVisitsTo(place, early));
   }
 
+  /** The time before all of a period's flow places were marked. */
+  public BlindSpell beforePlacesOf(FlowPeriod period) {
+    Set<Integer> own = dayAt(period.fromSlot()).settings.places();
+    long first = period.fromSlot();
+    for (Map.Entry<Long, Set<Integer>> each :
+        marked.headMap(first, true).descendingMap().entrySet()) {
+      if (!each.getValue().containsAll(own)) {
+        break;
+      }
+      first = each.getKey();
+    }
+    return BlindSpell.before(first * Epochs.SLOT_MILLIS);
+  }
+
+  /** The flow place that a day counts a place as: itself, or another drawing of it. */
+  Optional<Integer> countedAs(int placeId, Day day) {
+    return day.settings.places().contains(placeId)
+        ? Optional.of(placeId)
+        : place(placeId).map(place -> day.places.get().get(place.publicId()));
+  }
+
+  boolean followsAnyDrawingOf(int place, long slot) {
+    return followsVisitsTo(place, slot) || countedAs(place, dayAt(slot)).isPresent();
+  }
+
+  boolean areOnePlace(int one, int other) {
+    return one == other
+        || place(one).map(Place::publicId).equals(place(other).map(Place::publicId));
+  }
+
+  /** Whether a visit outlasted a {@code min_stay} that a redrawing made it prove anew. */
+  boolean spansDrawing(int placeId, long fromTicks, long untilTicks) {
+    return place(placeId).filter(place -> LegRecord.slot(fromTicks) < place.fromSlot()).isPresent()
+        && (untilTicks - fromTicks) * Fix.TICK_MILLIS > minStayMillis(placeId);
+  }
+
+  boolean isDrawn(int placeId, long slot) {
+    return place(placeId).filter(place -> place.countedIn(slot)).isPresent();
+  }
+
   /** That begins as a place is marked, so that the first day's visits have starts. */
   boolean followsVisitsTo(int place, long slot) {
     Map.Entry<Long, Set<Integer>> newest = marked.floorEntry(slot);
@@ -161,7 +218,10 @@ public final class FlowSchedule {
 
   /** A visit is counted once it has lasted so long. One may outlast a place that was given up. */
   long minStayMillis(int placeId) {
-    Place place = places.get(placeId);
-    return place == null ? Place.MAX_MIN_STAY_MILLIS : place.minStayMillis();
+    return place(placeId).map(Place::minStayMillis).orElse(Place.MAX_MIN_STAY_MILLIS);
+  }
+
+  private Optional<Place> place(int id) {
+    return Optional.ofNullable(places.get(id));
   }
 }

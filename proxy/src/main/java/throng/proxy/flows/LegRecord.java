@@ -17,8 +17,8 @@ final class LegRecord {
   static final int TICKS_PER_SLOT = (int) (Epochs.SLOT_MILLIS / Fix.TICK_MILLIS);
 
   private static final int DITHER_SECONDS = StayRule.SWEEP_MILLIS / 1000;
-  private static final int LENGTH_BITS = 13;
-  private static final int LONGEST = (1 << LENGTH_BITS) - 1;
+  static final int LENGTH_BITS = 13;
+  static final int LONGEST = (1 << LENGTH_BITS) - 1;
   private static final int TIME_SHIFT = LENGTH_BITS + FlowPairs.BITS;
 
   private LegRecord() {}

@@ -3,8 +3,10 @@ package throng.proxy.flows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import throng.cloak.flows.BlindSpell;
 import throng.cloak.flows.Ration;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowPairs;
@@ -59,6 +61,13 @@ final class LegWriter {
     }
   }
 
+  /** Whether the hour that holds some time may close within so long. */
+  boolean closesWithin(long time, long millis) {
+    long slot = LegRecord.slot(time);
+    FlowDay day = schedule.dayAt(slot).calendar();
+    return day.hours().get(day.hourOf(slot)).closesMillis(0) <= nowMillis + millis;
+  }
+
   /** In ticks from 1970. */
   long now() {
     return Fix.ticks(nowMillis);
@@ -79,7 +88,7 @@ final class LegWriter {
   }
 
   /** With the new legs, and without the days that are no longer needed. */
-  ShardLegs finish(long otherBytes) {
+  ShardLegs finish(long otherBytes, List<BlindSpell> blind) {
     long slot = LegRecord.slot(now());
     long oldest = schedule.dayAt(slot - FlowSchedule.KEPT_SLOTS).calendar().fromSlot();
     Map<Long, LegLog> days = new TreeMap<>(before.days().tailMap(oldest));
@@ -98,6 +107,6 @@ final class LegWriter {
                   .log(day)
                   .with(LegLog.Run.sorting(phones.toLongArray(), records.toLongArray())));
         });
-    return new ShardLegs(before.sinceMillis(), nowMillis, days, otherBytes);
+    return new ShardLegs(before.sinceMillis(), nowMillis, days, otherBytes, blind);
   }
 }

@@ -9,8 +9,9 @@ import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
-import throng.model.flows.FlowPairs;
+import throng.cloak.flows.BlindSpell;
 import throng.proxy.places.Visits;
 
 /**
@@ -20,9 +21,20 @@ import throng.proxy.places.Visits;
 public final class ShardFlows {
   private static final int FORGETS_EVERY_MINUTES = 10;
 
+  /** Memory that is short again within so long was not short for the visitors' sake. */
+  private static final long SHORT_AGAIN_MILLIS = 3_600_000;
+
   private final OpenVisits open = new OpenVisits();
   private final AbsentPhones absent = new AbsentPhones();
   private ShardLegs legs;
+
+  /** Null until an epoch has had sightings. */
+  private @Nullable Trails trails;
+
+  private Outages outages = new Outages(0, List.of());
+
+  /** When the last table's places began to remember their visitors. */
+  private long visitorsSinceMillis;
 
   /** What the last table's visitors took of the heap. */
   private long visitorBytes;
@@ -34,6 +46,8 @@ public final class ShardFlows {
    * A decided table's epoch.
    *
    * @param millis when it starts
+   * @param hasSightings false until the cluster has version 8
+   * @param faulty whether it shed phones, or a source was failing
    * @param cells gives the cell of a longitude and a latitude, or a negative number if they are not
    *     served or are excluded
    */
@@ -42,12 +56,14 @@ public final class ShardFlows {
       long millis,
       long lengthMillis,
       long carryMillis,
+      boolean hasSightings,
+      boolean faulty,
       FlowSchedule schedule,
       LongBinaryOperator cells) {}
 
   /** Begins with an epoch that starts at some time. */
   public ShardFlows(long sinceMillis) {
-    legs = new ShardLegs(sinceMillis, sinceMillis, Map.of(), 0);
+    legs = new ShardLegs(sinceMillis, sinceMillis, Map.of(), 0, List.of());
     sweptMillis = sinceMillis - StayRule.SWEEP_MILLIS;
   }
 
@@ -64,47 +80,75 @@ public final class ShardFlows {
     absent.put(phone, StayRule.timed(stay, Fix.ticks(sweptMillis)), pause);
   }
 
-  /** Both holders give the same answer. */
-  public boolean outweighsVisitors() {
-    return legs.heapBytes() > visitorBytes;
+  /**
+   * Whether it must begin afresh, in an epoch whose places forget their visitors for want of
+   * memory. It does once that has not been enough, which storage sees anyway. Its own size would
+   * show one phone.
+   */
+  public boolean givesWay(long millis) {
+    return trails == null
+        ? legs.heapBytes() > visitorBytes
+        : millis - visitorsSinceMillis < SHORT_AGAIN_MILLIS;
   }
 
   /** Takes the next table's visits, and once a minute has {@code sweep} go through its phones. */
   public void follow(Epoch epoch, Visits visits, Consumer<StayRule> sweep) {
-    LegWriter writer = new LegWriter(legs, epoch.schedule, epoch.millis, epoch.carryMillis);
-    long now = writer.now();
-    long slot = LegRecord.slot(now);
-    visits.forEachChange(
-        (phone, place, present) -> {
-          if (!present) {
-            open.end(phone, place)
-                .ifPresent(start -> writer.offer(phone, now, FlowPairs.visit(place), now - start));
-          } else if (epoch.schedule.followsVisitsTo(place, slot)) {
-            open.begin(phone, place, Fix.ticks(epoch.millis - epoch.schedule.minStayMillis(place)));
-          }
-        });
+    FlowSchedule schedule = epoch.schedule;
+    LegWriter writer = new LegWriter(legs, schedule, epoch.millis, epoch.carryMillis);
+    if (trails == null && epoch.hasSightings) {
+      trails = open.handOver(legs, schedule, writer.now());
+      outages = new Outages(epoch.millis, List.of(BlindSpell.before(legs.sinceMillis())));
+    }
+    Trails known = trails;
+    if (known == null) {
+      open.follow(epoch, visits, writer);
+    } else {
+      visits.sightings().forEach(seen -> known.take(seen, schedule, writer));
+      outages = epoch.faulty ? outages : outages.withSound(epoch.millis, epoch.lengthMillis);
+    }
     long minute = minute(epoch.shard, epoch.millis);
     long sweptMinute = minute(epoch.shard, sweptMillis - epoch.lengthMillis / 2);
     if (minute != sweptMinute) {
-      TripLegs trips =
-          new TripLegs(
-              epoch.schedule,
-              writer,
-              open,
-              fix -> epoch.cells.applyAsLong(Fix.longitude(fix), Fix.latitude(fix)));
-      StayRule rule = new StayRule(Fix.ticks(sweptMillis), now, trips::add);
+      StayRule rule = rule(epoch, writer);
       if (minute / FORGETS_EVERY_MINUTES != sweptMinute / FORGETS_EVERY_MINUTES) {
         absent.forget(rule);
+        if (known != null) {
+          known.tidy((FORGETS_EVERY_MINUTES + 2L) * StayRule.SWEEP_MILLIS, schedule, writer);
+        }
       }
       sweep.accept(rule);
       sweptMillis = epoch.millis + epoch.lengthMillis / 2;
     }
-    legs = writer.finish(otherBytes());
+    legs = writer.finish(otherBytes(), outages.spells());
     visitorBytes = visits.heapBytes();
+    visitorsSinceMillis = visits.since() * epoch.lengthMillis;
+  }
+
+  private StayRule rule(Epoch epoch, LegWriter writer) {
+    FlowSchedule schedule = epoch.schedule;
+    Trails known = trails;
+    TripLegs trips =
+        new TripLegs(
+            schedule,
+            writer,
+            (trip, day) ->
+                known == null
+                    ? open.during(trip, schedule, day, writer)
+                    : known.during(trip, schedule, day, writer.now()),
+            fix -> epoch.cells.applyAsLong(Fix.longitude(fix), Fix.latitude(fix)));
+    return new StayRule(
+        Fix.ticks(sweptMillis),
+        writer.now(),
+        trips::add,
+        (phone, left) -> {
+          if (known != null) {
+            known.noteSeen(phone, left, schedule, writer);
+          }
+        });
   }
 
   private long otherBytes() {
-    return open.heapBytes() + absent.heapBytes();
+    return (trails == null ? open.heapBytes() : trails.heapBytes()) + absent.heapBytes();
   }
 
   /** The shards' minutes begin at different times, so that each epoch has as much to sweep. */
@@ -151,8 +195,32 @@ public final class ShardFlows {
       }
       days.put(day, new LegLog(List.copyOf(runs)));
     }
-    flows.legs = new ShardLegs(sinceMillis, throughMillis, days, flows.otherBytes());
+    flows.legs = new ShardLegs(sinceMillis, throughMillis, days, flows.otherBytes(), List.of());
     return flows;
+  }
+
+  /** What a copy ends with. Before cluster version 8 that is nothing. */
+  public void writeEnd(LongArrayList out) {
+    if (trails != null) {
+      trails.write(out);
+      outages.write(out);
+      out.add(visitorsSinceMillis);
+    }
+  }
+
+  public void readEnd(PrimitiveIterator.OfLong in) {
+    if (in.hasNext()) {
+      trails = Trails.read(in);
+      outages = Outages.read(in);
+      visitorsSinceMillis = in.nextLong();
+      legs =
+          new ShardLegs(
+              legs.sinceMillis(),
+              legs.throughMillis(),
+              legs.days(),
+              otherBytes(),
+              outages.spells());
+    }
   }
 
   static void writeArray(long[] array, LongArrayList out) {

@@ -3,6 +3,7 @@ package throng.proxy.flows;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
+import throng.cloak.flows.BlindSpell;
 import throng.cloak.flows.FlowTally;
 import throng.model.Epochs;
 import throng.model.flows.FlowDay;
@@ -14,11 +15,18 @@ public final class ShardLegs {
   private final long sinceMillis;
   private final long throughMillis;
   private final long otherBytes;
+  private final List<BlindSpell> blind;
 
   /** By the day's first slot. */
   private final ImmutableSortedMap<Long, LegLog> days;
 
-  ShardLegs(long sinceMillis, long throughMillis, Map<Long, LegLog> days, long otherBytes) {
+  ShardLegs(
+      long sinceMillis,
+      long throughMillis,
+      Map<Long, LegLog> days,
+      long otherBytes,
+      List<BlindSpell> blind) {
+    this.blind = blind;
     this.otherBytes = otherBytes;
     this.sinceMillis = sinceMillis;
     this.throughMillis = throughMillis;
@@ -33,6 +41,11 @@ public final class ShardLegs {
   /** When the epoch of its table starts. */
   public long throughMillis() {
     return throughMillis;
+  }
+
+  /** When its phones may have come to places unseen. */
+  public List<BlindSpell> blind() {
+    return blind;
   }
 
   /** Whether it has surely not yet forgotten a period. */
@@ -57,7 +70,7 @@ public final class ShardLegs {
             });
   }
 
-  /** With the shard's open visits and absent phones. */
+  /** With the shard's trails and absent phones. */
   public long heapBytes() {
     return otherBytes + 2L * Long.BYTES * days.values().stream().mapToLong(LegLog::size).sum();
   }

@@ -2,6 +2,7 @@ package throng.proxy.flows;
 
 import static throng.proxy.flows.Fix.NONE;
 
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -44,12 +45,17 @@ public final class StayRule {
   private final long lastSweep;
   private final long now;
   private final Consumer<Trip> trips;
+  private final LongLongBiConsumer seen;
 
   // The phone in hand.
   private long stay;
   private long pause;
 
-  StayRule(long lastSweep, long now, Consumer<Trip> trips) {
+  /**
+   * {@code seen} takes each phone that has a fix, and the earliest that its next trip can leave.
+   */
+  StayRule(long lastSweep, long now, Consumer<Trip> trips, LongLongBiConsumer seen) {
+    this.seen = seen;
     this.lastSweep = lastSweep;
     this.now = now;
     this.trips = trips;
@@ -111,6 +117,7 @@ public final class StayRule {
   public void see(long phone, long fix) {
     boolean still = Fix.isMarked(fix);
     long time = Fix.time(fix, now);
+    seen.accept(phone, stay == NONE ? time : Fix.time(stay, now));
     if (Fix.isNear(stay, fix)) {
       pause = NONE;
       if (still) {

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import throng.cloak.flows.BlindSpell;
 import throng.cloak.flows.FlowTally;
 import throng.model.Epochs;
 import throng.model.flows.FlowPeriod;
@@ -80,10 +82,16 @@ final class FlowTallier {
         schedule.addsPlacesShortlyBefore(period)
             ? 0
             : (int) counted.stream().filter(log -> log.sinceMillis() <= settled).count();
+    List<BlindSpell> blind =
+        Stream.concat(
+                Stream.of(schedule.beforePlacesOf(period)),
+                counted.stream().flatMap(log -> log.blind().stream()))
+            .distinct()
+            .toList();
     List<FlowTally> parts = FlowTally.parts();
     counted.forEach(log -> log.count(schedule, period, parts));
     return parts.stream()
-        .map(part -> Legs.of(part.encode(), work.lacking, counted.size(), whole))
+        .map(part -> Legs.of(part.encode(), work.lacking, counted.size(), whole, blind))
         .toList();
   }
 }

@@ -50,7 +50,7 @@ final class FlowSweep {
 
   /**
    * Takes a table that is being kept. Begins and ends a shard's flows as its catalog says. When
-   * memory is short, they begin afresh if they take more of it than the visitors.
+   * memory is short, they may begin afresh.
    */
   static void afterCommit(
       ScanContext context,
@@ -64,8 +64,9 @@ final class FlowSweep {
       return;
     }
     FlowSweep sweep = entries.flows();
-    if (sweep == null || (context.terms().forgetsVisitors() && sweep.flows.outweighsVisitors())) {
-      sweep = new FlowSweep(new ShardFlows(context.epochs().startMillis(context.epoch())), pool);
+    long millis = context.epochs().startMillis(context.epoch());
+    if (sweep == null || (context.terms().forgetsVisitors() && sweep.flows.givesWay(millis))) {
+      sweep = new FlowSweep(new ShardFlows(millis), pool);
       entries.setFlows(sweep);
     }
     sweep.follow(context, shard, table, entries, pending);
@@ -84,6 +85,8 @@ final class FlowSweep {
             context.epochs().startMillis(context.epoch()),
             context.epochs().lengthMillis(),
             positions.carryMillis(),
+            context.hasSightings(),
+            context.hasFault(),
             context.geography().flows(),
             (longitude, latitude) ->
                 positions.cellOf(Halves.pack((int) latitude, (int) longitude))),
@@ -118,7 +121,7 @@ final class FlowSweep {
     }
   }
 
-  /** An entry that is in no cell has {@link Fix#NONE}. */
+  /** An entry that is in no cell has {@link Fix#NONE}, unless its fix is at a shared point. */
   private static void findFixes(
       long[] words, int count, long middle, long epochMillis, int tick, long[] into) {
     for (int i = 0, at = 0; i < count; i++, at += PhoneEntries.WORDS) {
@@ -126,14 +129,16 @@ final class FlowSweep {
       long position = words[at + POSITION];
       int word = (int) words[at + MOTION];
       long settled = middle - Standing.ticksUntil(standing, tick) * epochMillis;
+      int fixTime = EntryTimes.fixTime(words[at + TIMES]);
       long fix =
           Fix.of(
               (int) position,
               high(position),
               CoarseFix.ofPosition(word),
               PositionRule.isStill(word),
-              settled + EntryTimes.fixTime(words[at + TIMES]));
-      into[i] = fix & (-(standing & Standing.IN_CELL) >> 63);
+              settled + fixTime);
+      long placed = Standing.IN_CELL | (Standing.UNPLACED & (EntryTimes.NO_FIX - fixTime) >> 31);
+      into[i] = fix & (-(standing & placed) >> 63);
     }
   }
 
@@ -188,6 +193,7 @@ final class FlowSweep {
     int first = all.size();
     all.size(first + WORDS * size);
     stays.copyOut(0, all.elements(), first, WORDS * size);
+    flows.writeEnd(all);
     List<long[]> pieces = new ArrayList<>();
     for (int from = 0; from < all.size(); from += PIECE_LONGS) {
       pieces.add(
@@ -203,6 +209,7 @@ final class FlowSweep {
     for (int slot = 0; slot < sweep.size; slot++) {
       sweep.set(slot, in.nextLong(), in.nextLong());
     }
+    sweep.flows.readEnd(in);
     return sweep;
   }
 

@@ -75,7 +75,7 @@ final class PhoneRule {
     motions = context.geography().motions();
     window = context.window();
     doubts = context.terms().doubts();
-    rowRule = new RowRule(window, positions);
+    rowRule = new RowRule(window, positions, context.geography().flows().sweepsIn(context.slot()));
     keepsShed = context.terms().keepsShed();
     crowded = context.terms().crowding() > 0;
     forgetsAll = window.forgetsAfter(tableAge.millis());
@@ -166,6 +166,9 @@ final class PhoneRule {
       return inNoCell(rows, cell == PositionRule.EXCLUDED);
     }
     int velocity = phone.velocity;
+    if ((char) velocity == Rows.SHARED_POINT) {
+      return atSharedPoint(rows);
+    }
     int age = ageOf(phone.fixTime, window.start());
     seenAt = positions.at(rank, phone.position, velocity, age);
     long seenIn = seenAt == phone.position ? cell : positions.cellOf(seenAt);
@@ -181,6 +184,17 @@ final class PhoneRule {
     boolean withoutVelocity =
         PositionRule.inDoubt(velocity, age) || (velocity & ~Renewal.EXTENDED) == Rows.NO_VELOCITY;
     return count() | Standing.IN_CELL | (withoutVelocity ? Standing.WITHOUT_VELOCITY : 0) | key;
+  }
+
+  /** No cell or place counts it, but flows follow it as they would if it were alone there. */
+  private long atSharedPoint(long[] rows) {
+    seenAt = phone.position;
+    signs = PhoneBatch.SEEN | PhoneBatch.WITHHELD;
+    if (phone.winner != RowRule.NO_ROW) {
+      PhoneBatch.refuse(rows, phone.winner, Verdict.INACCURATE);
+      signs |= PhoneBatch.FRESH;
+    }
+    return count() | Standing.UNPLACED;
   }
 
   private long inNoCell(long[] rows, boolean excluded) {

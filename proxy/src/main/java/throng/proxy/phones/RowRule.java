@@ -9,7 +9,6 @@ import static throng.proxy.phones.PhoneBatch.ROW_POSITION;
 import static throng.proxy.phones.PhoneBatch.ROW_TIME;
 import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
 import static throng.proxy.phones.PositionRule.NOWHERE;
-import static throng.proxy.phones.PositionRule.poorFix;
 
 import throng.client.Verdict;
 import throng.client.wire.CoarseFix;
@@ -31,7 +30,11 @@ final class RowRule {
   private final ScanWindow window;
   private final PositionRule positions;
 
-  RowRule(ScanWindow window, PositionRule positions) {
+  /** Only flows need a fix at a {@linkplain Rows#SHARED_POINT shared point}. */
+  private final boolean keepsShared;
+
+  RowRule(ScanWindow window, PositionRule positions, boolean keepsShared) {
+    this.keepsShared = keepsShared;
     this.window = window;
     this.positions = positions;
   }
@@ -130,11 +133,12 @@ final class RowRule {
       phone.markedSeconds = 0;
       phone.sender = high(reports[at + ROW_MOTION]);
     }
-    if (high(reports[at + ROW_POSITION]) == Rows.NO_POSITION) {
+    if (high(reports[at + ROW_POSITION]) == Rows.NO_POSITION
+        || (!keepsShared && (int) reports[at + ROW_MOTION] == Rows.SHARED_POINT)) {
       PhoneBatch.refuse(reports, at, Verdict.INACCURATE);
       phone.rough =
           newest
-              ? poorFix((int) reports[at + ROW_POSITION], (int) reports[at + ROW_MOTION])
+              ? PositionRule.pointOf(reports[at + ROW_POSITION], (int) reports[at + ROW_MOTION])
               : phone.rough;
       return;
     }

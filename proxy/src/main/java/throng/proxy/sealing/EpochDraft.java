@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
 import throng.cloak.Holdback;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.CatalogStamp;
@@ -109,7 +110,14 @@ record EpochDraft(
         keepsShed,
         leastAdmitted(),
         before.sources().doubts(),
-        before.lastDecision().map(Decision::crowding).map(Crowding::ofNext).orElse(0));
+        before.lastDecision().map(Decision::crowding).map(Crowding::ofNext).orElse(0),
+        version());
+  }
+
+  /** The cluster's version, or 0 while a proxy may not know that terms have one. */
+  int version() {
+    int version = catalog.get(CatalogPart.CLUSTER_VERSION);
+    return version < Build.VERSION_8 ? 0 : version;
   }
 
   /** What its decision says of the tables' room. */

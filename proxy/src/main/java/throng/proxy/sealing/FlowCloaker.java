@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import throng.client.wire.Shards;
+import throng.cloak.flows.BlindSpell;
 import throng.cloak.flows.FlowCloak;
 import throng.cloak.flows.FlowTally;
 import throng.model.Parameters;
@@ -74,7 +75,7 @@ public final class FlowCloaker {
         (holder, some) ->
             calls.add(
                 fetch(holder, new LegsRequest(task.closing(), some, task.part(), 0))
-                    .exceptionally(failure -> Legs.of(new byte[0], some, 0, 0))));
+                    .exceptionally(failure -> Legs.of(new byte[0], some, 0, 0, List.of()))));
     return Futures.all(calls)
         .thenCompose(
             replies -> {
@@ -104,8 +105,13 @@ public final class FlowCloaker {
     FlowTally tally = new FlowTally();
     legs.forEach(some -> tally.add(some.tally()));
     FlowRules rules = new FlowRules(closing.k(), parameters.holdback());
+    List<BlindSpell> blind =
+        legs.stream().flatMap(some -> some.blind().stream()).distinct().toList();
     List<FlowRow> rows =
-        FlowCloak.apply(rules, secret.holdback(parameters.initialRules()), closing.period(), tally);
+        FlowCloak.apply(rules, secret.holdback(parameters.initialRules()), closing.period(), tally)
+            .stream()
+            .map(row -> BlindSpell.withhold(blind, closing.period(), row))
+            .toList();
     int partial = Shards.COUNT - legs.stream().mapToInt(Legs::whole).sum();
     return new Cloaked(
         new FlowBlock(0, closing.period(), task.part(), rules, partial, rows)

@@ -245,7 +245,8 @@ final class ReleaseBuilder {
             draft.keepsShed(),
             memory,
             doubts.equals(Doubts.NONE) ? null : doubts,
-            draft.crowding());
+            draft.crowding(),
+            draft.version());
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }
 }

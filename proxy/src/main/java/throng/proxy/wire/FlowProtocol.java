@@ -1,10 +1,13 @@
 package throng.proxy.wire;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import throng.cloak.flows.BlindSpell;
 import throng.model.Role;
 import throng.model.flows.FlowPeriod;
 import throng.net.CallException;
@@ -39,12 +42,20 @@ public final class FlowProtocol {
    * @param lacking the shards of which it has no log that has got far enough
    * @param counted how many shards are in the tally
    * @param whole how many of those were followed since before the period
+   * @param blind when those may have missed the starts of visits. Release 0.7.0 sends none.
    */
   public record Legs(
-      byte[] tally, int bytes, long checksum, List<Integer> lacking, int counted, int whole) {
-    public static Legs of(byte[] tally, List<Integer> lacking, int counted, int whole) {
+      byte[] tally,
+      int bytes,
+      long checksum,
+      List<Integer> lacking,
+      int counted,
+      int whole,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<BlindSpell> blind) {
+    public static Legs of(
+        byte[] tally, List<Integer> lacking, int counted, int whole, List<BlindSpell> blind) {
       long checksum = Hashing.farmHashFingerprint64().hashBytes(tally).asLong();
-      return new Legs(tally, tally.length, checksum, lacking, counted, whole);
+      return new Legs(tally, tally.length, checksum, lacking, counted, whole, blind);
     }
 
     public Legs page(int from, int most) {
@@ -61,7 +72,7 @@ public final class FlowProtocol {
     }
 
     private Legs with(byte[] other) {
-      return new Legs(other, bytes, checksum, lacking, counted, whole);
+      return new Legs(other, bytes, checksum, lacking, counted, whole, blind);
     }
   }
 

@@ -44,7 +44,14 @@ class ShardFlowsTest {
       long fix = Fix.of(longitude, 450_100_000, 0, !moving, millis + MINUTE / 2);
       flows.follow(
           new ShardFlows.Epoch(
-              0, millis, MINUTE, MINUTE, schedule, (x, y) -> grid.cellAt((int) x, (int) y)),
+              0,
+              millis,
+              MINUTE,
+              MINUTE,
+              true,
+              false,
+              schedule,
+              (x, y) -> grid.cellAt((int) x, (int) y)),
           Visits.NONE,
           rule -> {
             rule.load(kept[0], kept[1]);

@@ -26,7 +26,7 @@ class StayRuleTest {
     int resting = 0;
     for (int i = 0; i < 100_000; i++) {
       long since = i % 10 == 0 ? StayRule.FORGOTTEN_TICKS + 1 : 6;
-      StayRule rule = new StayRule(now - since, now, trip -> {});
+      StayRule rule = new StayRule(now - since, now, trip -> {}, (phone, left) -> {});
       long stay =
           random.nextBoolean() ? Fix.timeless(any.getAsLong()) : Fix.at(any.getAsLong(), now - 9);
       long pause = random.nextInt(4) == 0 ? any.getAsLong() : Fix.NONE;
@@ -166,7 +166,7 @@ class StayRuleTest {
 
   private void sweep(long fix) {
     now += 6;
-    StayRule rule = new StayRule(now - 6, now, trips::add);
+    StayRule rule = new StayRule(now - 6, now, trips::add, (phone, left) -> {});
     rule.load(stay, pause);
     if (fix != Fix.NONE) {
       rule.see(1, fix);

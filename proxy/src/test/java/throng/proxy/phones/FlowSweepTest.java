@@ -14,16 +14,19 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import throng.client.Verdict;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.cloak.Holdback;
+import throng.cloak.flows.BlindSpell;
 import throng.cloak.flows.FlowCloak;
 import throng.cloak.flows.FlowTally;
 import throng.index.area.ExcludedGround;
 import throng.index.zones.TimeZones;
 import throng.model.Bounds;
+import throng.model.Build;
 import throng.model.ClockSource;
 import throng.model.Exclusion;
 import throng.model.FlowChange;
@@ -81,6 +84,8 @@ class FlowSweepTest {
   private PhoneTable table;
   private int admitted = Shedding.ALL;
   private boolean forgetsVisitors;
+  private int heading;
+  private int version = Build.newestVersion();
   private long epoch = (MIDNIGHT - 6) * 30;
 
   @Test
@@ -234,6 +239,36 @@ class FlowSweepTest {
   }
 
   @Test
+  void noCellOrPlaceCountsAPhoneAtASharedPoint() {
+    stay(35, STADIUM);
+    assertThat(table.visits().tally().present(2)).isEqualTo(160);
+
+    heading = Rows.SHARED_POINT;
+    stay(5, STADIUM);
+    EpochScanner.Scanned shared = scan(table, parcels(Map.of(PHONES[0], STADIUM), 0));
+    long[] verdicts = new long[16];
+    shared.outcomes().rule(new BitSet(), verdicts);
+
+    assertThat(verdicts[Verdict.INACCURATE.code()]).isOne();
+    assertThat(shared.vague().withoutPosition()).isEqualTo(160);
+    assertThat(shared.table().visits().tally().present(2)).isZero();
+  }
+
+  @Test
+  void aLongOutageIsKeptForTheDwellTimesThatReachBackToIt() {
+    long began = epoch * 10_000;
+    stay(5, STADIUM);
+    epoch += 6 * 14;
+    stay(1, STADIUM);
+    epoch += 6 * 30;
+    stay(1, STADIUM);
+
+    assertThat(legs(table.image().toTable(pool)).orElseThrow().blind())
+        .containsExactly(
+            BlindSpell.before(began), new BlindSpell(began + 20 * 60_000, began + 50 * 60_000));
+  }
+
+  @Test
   void aTripMayPassExcludedGroundAndTheOutside() {
     stay(35, HOME);
     ride(3, CLINIC);
@@ -256,7 +291,45 @@ class FlowSweepTest {
   }
 
   @Test
-  void whenMemoryIsShortALogThatOutweighsTheVisitorsBeginsAfresh() {
+  void aLogBeginsAfreshOnlyIfForgettingTheVisitorsFreedTooLittle() {
+    stay(45, HOME);
+    stay(20, 10.145);
+    forgetsVisitors = true;
+    table = scan(table, Map.of(), 0);
+    epoch++;
+    forgetsVisitors = false;
+    stay(1, 10.145);
+    assertThat(rows(DAY)).as("though it outweighs them").hasSize(1);
+
+    forgetsVisitors = true;
+    table = scan(table, Map.of(), 0);
+
+    assertThat(rows(DAY)).isEmpty();
+    assertThat(legs(table).orElseThrow().sinceMillis()).isEqualTo(epoch * 10_000);
+  }
+
+  @Test
+  void aRideThatIsUnderWayAsTheUpgradeFinishesKeepsItsPlaces() {
+    version = 0;
+    stay(35, HOME);
+    stay(4, QUAY);
+    ride(4, 10.065);
+    stay(5, STADIUM);
+    version = Build.VERSION_8;
+    stay(27, STADIUM);
+    table = table.image().toTable(pool);
+    ride(2, 10.1);
+
+    assertThat(rows(hour(0)))
+        .extracting(FlowRow::pair, FlowRow::median)
+        .contains(
+            tuple(FlowPairs.of(FlowPairs.place(1), FlowPairs.place(2)), DurationBins.of(4 * 60)),
+            tuple(FlowPairs.visit(2), DurationBins.of(32 * 60)));
+  }
+
+  @Test
+  void beforeVersion8ALogThatOutweighsTheVisitorsBeginsAfresh() {
+    version = 0;
     stay(35, HOME);
     stay(20, 10.145);
     assertThat(rows(DAY)).hasSize(1);
@@ -352,7 +425,13 @@ class FlowSweepTest {
     Rows rows = new Rows(new byte[Rows.BYTES * phones.size()]);
     for (int row = 0; row < phones.size(); row++) {
       rows.set(
-          row, phones.get(row), 450_100_000, Rows.units(reports.get(phones.get(row))), speed, 0, 0);
+          row,
+          phones.get(row),
+          450_100_000,
+          Rows.units(reports.get(phones.get(row))),
+          speed,
+          heading,
+          0);
     }
     return phones.isEmpty()
         ? List.of()
@@ -378,7 +457,8 @@ class FlowSweepTest {
             false,
             admitted,
             Doubts.NONE,
-            0);
+            0,
+            version);
     return new ScanContext(terms, PARAMETERS.epochs(), geography);
   }
 

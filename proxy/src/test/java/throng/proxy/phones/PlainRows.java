@@ -75,7 +75,7 @@ final class PlainRows {
     } else if (refusal != null) {
       outcomes[number] = RowOutcomes.of(refusal);
       time = 0;
-    } else if (high(position) == Rows.NO_POSITION) {
+    } else if (isPoor(position, word)) {
       outcomes[number] = RowOutcomes.of(Verdict.INACCURATE);
     }
     long point = PositionRule.pointOf(position, word);
@@ -93,6 +93,11 @@ final class PlainRows {
       rows.computeIfAbsent(HeldParcel.rank(phone), unused -> new ArrayList<>())
           .add(new Row(number, parcel.senderOf(third), middle + time, position, word, mark));
     }
+  }
+
+  private boolean isPoor(long position, int word) {
+    return high(position) == Rows.NO_POSITION
+        || (word == Rows.SHARED_POINT && !context.geography().flows().sweepsIn(context.slot()));
   }
 
   long second() {
@@ -166,7 +171,7 @@ final class PlainRows {
 
   /** Gives the coarse fix that wins so far. */
   private Row take(PlainPhone phone, PlainPhone before, Row row, Row coarse) {
-    boolean poor = high(row.position) == Rows.NO_POSITION;
+    boolean poor = isPoor(row.position, row.word);
     phone.firstReport = Math.min(phone.firstReport, row.time);
     if (row.time > phone.heard) {
       phone.heard = row.time;

@@ -181,6 +181,9 @@ final class PlainTable {
       missPlaces(rank, false, false);
       return true;
     }
+    if ((char) phone.word == Rows.SHARED_POINT) {
+      return atSharedPoint(rank, phone, before);
+    }
     int age = phone.fixTime < middle + window.start() ? (int) (middle - phone.fixTime) : 0;
     long at = positions.at(rank, phone.position, phone.word, age);
     long seenIn = positions.cellOf(at);
@@ -196,6 +199,21 @@ final class PlainTable {
     if (near || watched.containsKey(rank)) {
       long[] words = watched.getOrDefault(rank, new long[] {WatchedPhone.unwatched(rank), 0, 0, 0});
       step.see(words, 0, (int) at, high(at), Doubt.stillness(key) == 0, phone.winner >= 0, near);
+      watch(rank, words);
+    }
+    return count(rank, phone, before, tile);
+  }
+
+  private boolean atSharedPoint(long rank, PlainPhone phone, PlainPhone before) {
+    long at = phone.position;
+    int tile = positions.nearestTile(at);
+    taken.rule(phone, RowOutcomes.of(Verdict.INACCURATE));
+    counts.add(phone.sender, Count.UNPLACED, 1);
+    counts.add(Ground.UNPLACED, tile);
+    boolean near = step.isNear((int) at, high(at));
+    if (near || watched.containsKey(rank)) {
+      long[] words = watched.getOrDefault(rank, new long[] {WatchedPhone.unwatched(rank), 0, 0, 0});
+      step.seeWithheld(words, 0, (int) at, high(at), phone.winner >= 0, near);
       watch(rank, words);
     }
     return count(rank, phone, before, tile);

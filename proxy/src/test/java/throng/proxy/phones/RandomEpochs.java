@@ -244,6 +244,8 @@ final class RandomEpochs {
       latitude = Rows.NO_POSITION;
     } else if (random.nextDouble() < coarseShare) {
       word = CoarseFix.word(pick(150, 400, 3000));
+    } else if (word == Rows.NO_VELOCITY && latitude % 8 == 0) {
+      word = Rows.SHARED_POINT;
     }
     // Most times are whole seconds, so that many are equal or on a limit.
     int seconds = (int) epochs.lengthMillis() / 1000;

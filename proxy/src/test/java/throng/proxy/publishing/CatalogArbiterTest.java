@@ -74,7 +74,7 @@ class CatalogArbiterTest {
     ImmutableIntArray none = ImmutableIntArray.of();
     Manifest last = manifest(epoch);
     Decision decision =
-        new Decision(last, List.of(), 1, none, none, none, false, false, null, null, null);
+        new Decision(last, List.of(), 1, none, none, none, false, false, null, null, null, 0);
     return new LedgerState(first, last, List.of(decision), List.of(), false);
   }
 

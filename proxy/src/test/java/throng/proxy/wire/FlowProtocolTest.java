@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import throng.proxy.wire.FlowProtocol.Legs;
 
 class FlowProtocolTest {
-  private static final Legs ALL = Legs.of(new byte[] {1, 2, 3, 4, 5}, List.of(7), 2, 1);
+  private static final Legs ALL = Legs.of(new byte[] {1, 2, 3, 4, 5}, List.of(7), 2, 1, List.of());
 
   @Test
   void pagesMakeUpTheTally() {
@@ -19,7 +19,7 @@ class FlowProtocolTest {
 
   @Test
   void aPageOfOtherLogsIsRefused() {
-    Legs other = Legs.of(new byte[] {9}, List.of(7), 2, 1);
+    Legs other = Legs.of(new byte[] {9}, List.of(7), 2, 1, List.of());
 
     assertThatThrownBy(() -> ALL.page(0, 2).plus(other.page(2, 2))).hasMessageContaining("changed");
   }

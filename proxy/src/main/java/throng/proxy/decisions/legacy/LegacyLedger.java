@@ -141,7 +141,8 @@ public final class LegacyLedger {
         false,
         null,
         null,
-        null);
+        null,
+        0);
   }
 
   /** Its sources were numbered by run, so nothing in it says anything of a named one. */
@@ -173,7 +174,7 @@ public final class LegacyLedger {
     }
     ImmutableIntArray none = ImmutableIntArray.of();
     return new Decision(
-        manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null, null, null);
+        manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null, null, null, 0);
   }
 
   private static ImmutableIntArray readRising(Input in) {
