@@ -18,13 +18,32 @@ public final class CountProtocol {
    * An area over some slices, which are all of one frame.
    *
    * @param area as from {@link Area#encode}
+   * @param waitMillis from cluster version 8, how long the caller of a count waits; or 0
    */
-  public record Question(byte[] area, List<Slice> slices) {}
+  public record Question(byte[] area, List<Slice> slices, int waitMillis) {
+    public Question(byte[] area, List<Slice> slices) {
+      this(area, slices, 0);
+    }
+  }
 
   static final VarintCodec<Question> QUESTION =
       new VarintCodec<>(
           (question, out) -> Slice.LIST.put(question.slices, out.bytes(question.area)),
           in -> new Question(in.bytes(), Slice.LIST.get(in)));
+
+  /** The same with any wait, which must end the call. */
+  private static final VarintCodec<Question> WITH_WAIT =
+      new VarintCodec<>(
+          (question, out) -> {
+            QUESTION.put(question, out);
+            if (question.waitMillis > 0) {
+              out.unsigned(question.waitMillis);
+            }
+          },
+          in -> {
+            Question plain = QUESTION.get(in);
+            return new Question(plain.area, plain.slices, in.remaining() > 0 ? in.count() : 0);
+          });
 
   /** For each slice, the sums of each epoch. */
   public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Counts>>> COUNTS =
@@ -41,7 +60,7 @@ public final class CountProtocol {
     return new RpcMethod<>(
         id,
         name,
-        AnchoredRead.wire(QUESTION),
+        AnchoredRead.wire(WITH_WAIT),
         SliceResult.wire(
             new VarintCodec<Counts>(
                 (counts, out) -> counts.write(out, sent), in -> Counts.read(in, sent))),

@@ -71,7 +71,8 @@ class CodecsTest {
       check(
           seed,
           CountProtocol.COUNTS.request(),
-          new AnchoredRead<>(id, new CountProtocol.Question(bytes(random), List.of(slice))));
+          new AnchoredRead<>(
+              id, new CountProtocol.Question(bytes(random), List.of(slice), seed % 3 * 5000)));
       check(
           seed,
           TileProtocol.WEIGHTS.request(),

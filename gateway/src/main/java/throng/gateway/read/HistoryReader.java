@@ -18,6 +18,8 @@ import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.Segment;
+import throng.model.Build;
+import throng.model.CatalogPart;
 import throng.model.FormatException;
 import throng.model.Node;
 import throng.model.Placement;
@@ -303,11 +305,15 @@ public final class HistoryReader {
         return CompletableFuture.completedFuture(null);
       }
       byte[] encoded = area.encode();
+      int wait =
+          follower.catalog().get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_8
+              ? (int) timeouts.deadlineMillis()
+              : 0;
       return replicas.<Counts>gather(
           wanted,
           timeouts,
           (server, some) ->
-              ask(server, follower.anchored(some, new CountProtocol.Question(encoded, some))),
+              ask(server, follower.anchored(some, new CountProtocol.Question(encoded, some, wait))),
           held -> requireNonNull(counts.get(held.slice().span())).add(held.value()));
     }
 

@@ -2,9 +2,13 @@ package throng.storage.reads;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
@@ -16,11 +20,11 @@ import throng.net.loop.Loop;
 import throng.protocol.CountProtocol;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
-import throng.storage.common.BoundedExecutor;
 
 /**
  * Sums stored blocks over an area. A small question about indexes that are in memory is answered on
- * the loop, where it costs less than handing it over would; any other is offloaded.
+ * the loop, where it costs less than handing it over would; any other takes its turns in a {@link
+ * SumQueue}.
  */
 public final class SumHandler {
   /** The largest area, in cells of outline and in encoded bytes, that the loop takes on. */
@@ -31,6 +35,14 @@ public final class SumHandler {
   /** The most cells of outline times epochs that the loop takes on. */
   private static final int SMALL_WORK = 50_000;
 
+  /** The work of one turn, unless a single slice is more. */
+  private static final int WORK_OF_A_TURN = 20 * SMALL_WORK;
+
+  /** Reading a slice from the disk, or a byte of an area, in the same unit. */
+  private static final int WORK_OF_A_SLICE = 5000;
+
+  private static final int WORK_OF_A_BYTE = 100;
+
   /** So many slices are worth a second thread. */
   private static final int FEWEST_SHARED = 8;
 
@@ -39,14 +51,16 @@ public final class SumHandler {
 
   private final int epochsPerSpan;
   private final ReadHandler reads;
-  private final BoundedExecutor workers;
+  private final Loop loop;
+  private final SumQueue workers;
   private final AreaCache areas;
 
   public SumHandler(Loop loop, int epochsPerSpan, ReadHandler reads, AreaCache areas) {
     this.areas = areas;
     this.epochsPerSpan = epochsPerSpan;
     this.reads = reads;
-    this.workers = new BoundedExecutor(loop, 2);
+    this.loop = loop;
+    workers = new SumQueue(loop);
   }
 
   /**
@@ -60,8 +74,7 @@ public final class SumHandler {
 
   private void warmUp(ManifestId anchor, Slice slice, ReferenceFrame frame) {
     Bounds served = frame.rules().bounds();
-    workers
-        .run(
+    loop.offload(
             () ->
                 Area.circle(
                         frame,
@@ -85,23 +98,36 @@ public final class SumHandler {
               .toList());
     }
     byte[] encoded = question.area();
+    long until =
+        question.waitMillis() == 0 ? Long.MAX_VALUE : loop.elapsedMillis() + question.waitMillis();
     if (encoded.length > SMALL_AREA_BYTES && areas.find(frame, encoded) == null) {
-      return workers.run(() -> count(areas.get(frame, encoded), parts));
+      return workers
+          .<Area>run(
+              List.of(() -> areas.get(frame, encoded)),
+              (long) WORK_OF_A_BYTE * encoded.length,
+              until)
+          .thenCompose(decoded -> inTurns(decoded.get(0), parts, until));
     }
     Area area = areas.get(frame, encoded);
-    if (isSmall(area, parts)) {
-      return CompletableFuture.completedFuture(count(area, parts));
-    }
-    if (parts.size() < FEWEST_SHARED) {
-      return workers.run(() -> count(area, parts));
-    }
+    return isSmall(area, parts)
+        ? CompletableFuture.completedFuture(count(area, parts))
+        : inTurns(area, parts, until);
+  }
+
+  private CompletableFuture<List<SliceResult<Counts>>> inTurns(
+      Area area, List<ReadHandler.Part> parts, long untilMillis) {
+    long epochs = parts.stream().mapToLong(part -> part.slice().epochs().cardinality()).sum();
+    long work = area.outlineCells() * epochs + (long) WORK_OF_A_SLICE * parts.size();
     // A long question waits for the server that has the most of it.
-    int half = parts.size() / 2;
+    long turns = Math.max(parts.size() < FEWEST_SHARED ? 1 : 2, work / WORK_OF_A_TURN);
+    List<Callable<List<SliceResult<Counts>>>> pieces =
+        Lists.partition(parts, (int) LongMath.divide(parts.size(), turns, RoundingMode.CEILING))
+            .stream()
+            .<Callable<List<SliceResult<Counts>>>>map(some -> () -> count(area, some))
+            .toList();
     return workers
-        .run(() -> count(area, parts.subList(0, half)))
-        .thenCombine(
-            workers.run(() -> count(area, parts.subList(half, parts.size()))),
-            (some, more) -> ImmutableList.copyOf(Iterables.concat(some, more)));
+        .run(pieces, work, untilMillis)
+        .thenApply(all -> ImmutableList.copyOf(Iterables.concat(all)));
   }
 
   private List<SliceResult<Counts>> count(Area area, List<ReadHandler.Part> parts) {
