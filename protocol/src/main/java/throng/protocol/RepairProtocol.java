@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import throng.model.Digest;
 import throng.model.Role;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
@@ -71,15 +70,7 @@ public final class RepairProtocol {
           new VarintCodec<>((empty, out) -> {}, in -> Empty.VALUE),
           PEERS);
 
-  /** The digest of each file that {@link ReadProtocol#SEGMENTS} would give. New in 0.7.0. */
-  public static final RpcMethod<AnchoredRead<List<Slice>>, List<SliceResult<Digest>>>
-      SEGMENT_DIGESTS =
-          new RpcMethod<>(
-              68,
-              "segment-digests",
-              AnchoredRead.wire(Slice.LIST),
-              SliceResult.wire(new VarintCodec<>(Digest::write, Digest::read)),
-              PEERS);
+  // Call 68 gave the digests of segments. A server of 0.7.0 that is refused it decodes them.
 
   private RepairProtocol() {}
 

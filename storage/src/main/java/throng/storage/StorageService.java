@@ -292,7 +292,6 @@ public final class StorageService implements Service {
     onRead(router, early, PredictionProtocol.PREDICT_WITHOUT_SPILLS, predictions::predict);
     onRead(router, early, PlaceProtocol.COLUMNS, reads::columns);
     onRead(router, early, ReadProtocol.SEGMENTS, reads::segments);
-    onRead(router, early, RepairProtocol.SEGMENT_DIGESTS, reads::segmentDigests);
     onRead(router, early, RepairProtocol.VOUCH, reads::vouch);
     router.answer(ReadProtocol.LAST_CLOSED, any -> catchUp.lastClosed());
     router.answer(RepairProtocol.NEWS, forks::newsSince);

@@ -10,7 +10,6 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +24,6 @@ import throng.model.Digest;
 import throng.model.Node;
 import throng.model.Partitions;
 import throng.protocol.ReadProtocol;
-import throng.protocol.RepairProtocol;
-import throng.protocol.Slice;
 import throng.testkit.SimMachine;
 
 class RepairTest {
@@ -125,26 +122,33 @@ class RepairTest {
   }
 
   @Test
-  void eachSegmentThatIsCopiedIsComparedWithAnotherServers() {
+  void aWrongSegmentThatTwoServersHoldAlikeIsNotCopied() throws IOException {
     settleAndCheck();
-    SimMachine<StorageService> server = cluster.server(0);
-    List<Slice> compared = new ArrayList<>();
-    cluster.world.tap(
-        delivery ->
-            delivery
-                .request(RepairProtocol.SEGMENT_DIGESTS)
-                .ifPresent(call -> compared.addAll(call.request())));
+    int partition = StorageCluster.PARTITIONS.get(0);
+    long span = cluster.placement().span(FIRST);
+    List<Node> keepers = cluster.rank(partition, FIRST);
+    SimMachine<StorageService> server = cluster.machine(keepers.get(0));
+    String name = span + "." + partition + ".segment";
+    ReferenceFrame frame = cluster.releases.frameAt(FIRST);
+    byte[] right = Files.readAllBytes(Iterables.getOnlyElement(StorageCluster.files(server, name)));
+    byte[] wrong =
+        new LiveHistory(frame, partition, span)
+            .compact(
+                new Segment.Origin(
+                    Segment.of(frame, right).lastManifest().orElseThrow(),
+                    Partitions.version(partition)));
+    for (Node keeper : keepers.subList(1, 3)) {
+      Files.write(
+          Iterables.getOnlyElement(StorageCluster.files(cluster.machine(keeper), name)), wrong);
+    }
     server.crash();
     server.disk().wipe();
     server.start();
 
-    settleAndCheck();
+    cluster.world.runFor(HEALING_MILLIS);
 
-    assertThat(StorageCluster.files(server, ".segment"))
-        .isNotEmpty()
-        .extracting(file -> file.getFileName().toString())
-        .isSubsetOf(
-            compared.stream().map(at -> at.span() + "." + at.partition() + ".segment").toList());
+    assertThat(StorageCluster.files(server, ".segment")).isNotEmpty();
+    assertThat(StorageCluster.files(server, name)).isEmpty();
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.PlaceColumn;
-import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.ManifestId;
 import throng.model.Partitions;
@@ -133,16 +132,6 @@ public final class ReadHandler {
       ManifestId anchor, List<Slice> slices) {
     List<Part> parts = parts(anchor, slices);
     return workers.run(() -> readEach(parts, slice -> new byte[0], new SegmentCollector()));
-  }
-
-  public CompletableFuture<List<SliceResult<Digest>>> segmentDigests(
-      ManifestId anchor, List<Slice> slices) {
-    List<Part> parts = parts(anchor, slices);
-    return workers.run(
-        () ->
-            readEach(parts, slice -> new byte[0], new SegmentCollector()).stream()
-                .map(held -> new SliceResult<>(held.slice(), Digest.of(held.value())))
-                .toList());
   }
 
   public CompletableFuture<List<SliceResult<List<PlaceColumn>>>> columns(

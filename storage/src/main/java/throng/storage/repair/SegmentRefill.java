@@ -2,18 +2,14 @@ package throng.storage.repair;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import throng.model.Digest;
 import throng.model.Node;
 import throng.net.node.NodeContext;
 import throng.protocol.AnchoredRead;
 import throng.protocol.ReadProtocol;
-import throng.protocol.RepairProtocol;
 import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
@@ -29,9 +25,6 @@ import throng.storage.writes.SegmentIntake;
 public final class SegmentRefill {
   private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(5000, 120_000);
   private static final long CALL_MILLIS = 10_000;
-
-  /** Decoding a segment takes about as long, and needs nobody. */
-  private static final long DIGEST_MILLIS = 500;
 
   /** Small spans mostly wait, for peers and for the disk, so several go at once. */
   private static final int MAX_SPANS = 4;
@@ -77,8 +70,7 @@ public final class SegmentRefill {
     CompletableFuture<?> copied =
         assignment
             .replicas()
-            .gather(
-                wanted, TIMEOUTS, (peer, slices) -> copyFrom(assignment, peer, slices), held -> {})
+            .gather(wanted, TIMEOUTS, this::copyFrom, held -> {})
             .handle((done, failure) -> span);
     underWay.put(span, copied);
     return copied;
@@ -94,10 +86,7 @@ public final class SegmentRefill {
   }
 
   /** Stores before it answers the walk, so that no more is fetched than the disk takes. */
-  private CompletableFuture<List<SliceResult<byte[]>>> copyFrom(
-      ReplicaAssignment assignment, Node peer, List<Slice> slices) {
-    Map<Slice, CompletableFuture<Digest>> digests =
-        Maps.toMap(slices, slice -> digestElsewhere(assignment, peer, slice));
+  private CompletableFuture<List<SliceResult<byte[]>>> copyFrom(Node peer, List<Slice> slices) {
     return context
         .network()
         .call(
@@ -111,46 +100,20 @@ public final class SegmentRefill {
                   answers.stream().mapToInt(held -> held.value().length).sum() < SMALL_ANSWER_BYTES;
               CompletableFuture<?> stored = completedFuture(null);
               for (SliceResult<byte[]> held : answers) {
-                CompletableFuture<Digest> digest = digests.get(held.slice());
-                if (digest != null) {
-                  stored =
-                      stored
-                          .thenCompose(done -> digest)
-                          .thenCompose(other -> store(held.slice(), held.value(), other));
+                if (slices.contains(held.slice())) {
+                  stored = stored.thenCompose(done -> store(held.slice(), held.value()));
                 }
               }
               return stored.thenApply(done -> answers);
             });
   }
 
-  /** That of a third keeper's copy, or {@link Digest#NONE} unless it is given soon. */
-  private CompletableFuture<Digest> digestElsewhere(
-      ReplicaAssignment assignment, Node peer, Slice slice) {
-    List<String> parties = List.of(peer.name(), context.self().name());
-    List<Slice> one = List.of(slice);
-    return assignment.keepers(slice.partition(), slice.span()).stream()
-        .filter(keeper -> !parties.contains(keeper.name()))
-        .findFirst()
-        .map(
-            keeper ->
-                context
-                    .network()
-                    .call(
-                        keeper,
-                        RepairProtocol.SEGMENT_DIGESTS,
-                        new AnchoredRead<>(store.chain().anchorFor(one), one),
-                        DIGEST_MILLIS)
-                    .thenApply(answers -> Iterables.getOnlyElement(answers).value())
-                    .exceptionally(failure -> Digest.NONE))
-        .orElseGet(() -> completedFuture(Digest.NONE));
-  }
-
-  private CompletableFuture<?> store(Slice slice, byte[] bytes, Digest ofAnother) {
+  private CompletableFuture<?> store(Slice slice, byte[] bytes) {
     if (store.blockStore().segment(slice.span(), slice.partition()) != null) {
       return completedFuture(null);
     }
     return intake
-        .take(slice.span(), slice.partition(), bytes, ofAnother)
+        .takeFromPeer(slice.span(), slice.partition(), bytes)
         .thenRun(() -> metrics.repairedBlocks().inc(slice.epochs().cardinality()));
   }
 }

@@ -262,11 +262,6 @@ public final class BlockStore {
             });
   }
 
-  /** Whether a segment would pass a scrub here, which decodes no block. Any thread may ask. */
-  public boolean wouldKeep(long span, int partition, byte[] bytes) throws IOException {
-    return new SegmentCopy(indexes, folder, chain.files(), span, partition).couldBe(bytes);
-  }
-
   public void dropSegment(long span, int partition) {
     if (segments.remove(span, partition) != null || damaged.remove(span, partition)) {
       disk.delete(folder.segment(span, partition));

@@ -140,18 +140,6 @@ public final class SegmentCopy implements PartitionCopy {
     return bytes.length;
   }
 
-  /** Whether some bytes name the span's last manifest. It throws if they are damaged. */
-  boolean couldBe(byte[] bytes) throws IOException {
-    ManifestId last = manifests.lastOfSealed(span);
-    if (last == null) {
-      return false;
-    }
-    CompactedBlocks segment =
-        CompactedBlocks.of(requireFrame(), partition, bytes).require(span, partition);
-    segment.verify();
-    return segment.lastManifest().equals(Optional.of(last.digest()));
-  }
-
   private CompactedBlocks open() throws IOException {
     return indexes.segment(this, requireFrame(), partition, file());
   }

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.history.SegmentCheck;
-import throng.model.Digest;
 import throng.model.Manifest;
 import throng.net.loop.Loop;
 import throng.storage.common.BoundedExecutor;
@@ -12,10 +11,7 @@ import throng.storage.common.StorageErrors;
 import throng.storage.store.LocalStore;
 import throng.storage.store.ManifestChain;
 
-/**
- * Takes a segment from a peer or a backup, if it has just the blocks that the manifests name.
- * Decoding shows that, and so does a second server that holds the same bytes.
- */
+/** Takes a segment from a peer or a backup, if it has just the blocks that the manifests name. */
 public final class SegmentIntake {
   private static final int WORKERS = 3;
 
@@ -51,26 +47,9 @@ public final class SegmentIntake {
         .thenCompose(sound -> write(span, partition, sound, history));
   }
 
-  /**
-   * As {@link #take}, with the digest of another server's copy. Every copy was decoded, or is equal
-   * to two earlier ones, so one server's wrong segment can't spread.
-   */
-  public CompletableFuture<?> take(long span, int partition, byte[] bytes, Digest ofAnother) {
-    int history = chain.history();
-    return workers
-        .run(
-            () ->
-                Digest.of(bytes).equals(ofAnother)
-                    && store.blockStore().wouldKeep(span, partition, bytes))
-        .thenCompose(
-            agreed ->
-                agreed
-                    ? write(span, partition, bytes, history).thenAccept(done -> {})
-                    : chain
-                        .files()
-                        .preload(loop, span)
-                        .thenCompose(read -> take(span, partition, bytes))
-                        .thenAccept(done -> {}));
+  /** As {@link #take}, but it first reads the hour's manifests off the loop. */
+  public CompletableFuture<?> takeFromPeer(long span, int partition, byte[] bytes) {
+    return chain.files().preload(loop, span).thenCompose(read -> take(span, partition, bytes));
   }
 
   private CompletableFuture<?> write(long span, int partition, byte[] bytes, int history) {
