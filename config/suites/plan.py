@@ -25,6 +25,7 @@ LARGER_CLUSTERS = {
     "throng.cli.PromisesIT#atNightSparseReportsWaitAndAreThenRefused": 8,
     "throng.cli.MemoryIT": 12,
     "throng.cli.GatewayOverloadIT": 8,
+    "throng.cli.FullProxiesIT": 8,
 }
 
 # The ledger's tests run six groups of Raft at once.

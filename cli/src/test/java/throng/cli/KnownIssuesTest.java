@@ -16,8 +16,7 @@ import org.junit.jupiter.api.Test;
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern MARK = Pattern.compile("(?m)^ *@ExpectedToFail\\b[^\"]*\"([^\"]*)");
-  private static final Pattern LINK =
-      Pattern.compile("\\[([a-z]+-\\d+)]\\((journal/bug-[^)]+)\\)");
+  private static final Pattern LINK = Pattern.compile("\\[([a-z]+-\\d+)]\\((journal/bug-[^)]+)\\)");
   private static final String UNMARKED = "### With no marked test";
 
   @Test

@@ -1,6 +1,10 @@
 package throng.proxy.memory;
 
-import java.util.concurrent.atomic.AtomicLongArray;
+import com.google.common.collect.Maps;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import throng.client.wire.Rows;
 
 /**
@@ -74,7 +78,9 @@ public final class MemoryAccount {
   }
 
   private final long limit;
-  private final AtomicLongArray bytes = new AtomicLongArray(Use.values().length);
+  private final Map<Use, AtomicLong> bytes =
+      Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Use.class), use -> new AtomicLong()));
+  private final AtomicLong total = new AtomicLong();
 
   public MemoryAccount(long limit) {
     this.limit = limit;
@@ -91,19 +97,16 @@ public final class MemoryAccount {
 
   /** Notes memory that is taken, or given back if it is negative. */
   public void add(Use use, long more) {
-    bytes.addAndGet(use.ordinal(), more);
+    Objects.requireNonNull(bytes.get(use)).addAndGet(more);
+    total.addAndGet(more);
   }
 
   public long bytes(Use use) {
-    return bytes.get(use.ordinal());
+    return Objects.requireNonNull(bytes.get(use)).get();
   }
 
   public long bytes() {
-    long sum = 0;
-    for (int use = 0; use < bytes.length(); use++) {
-      sum += bytes.get(use);
-    }
-    return sum;
+    return total.get();
   }
 
   /** Whether some work may take so many more bytes. */
