@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import throng.client.Verdict;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Parcel;
+import throng.client.wire.Receipt;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.model.CatalogPart;
@@ -174,14 +176,16 @@ class ChangingOptOutsTest {
                     .toList()
                     .size());
     Network stale = cluster.world.client("stale", Role.FEED).network();
+    List<CompletableFuture<Receipt>> calls = new ArrayList<>();
     for (int sequence = 0; sequence < 200; sequence++) {
       Parcel parcel = new Parcel(run, sequence, Shards.of(phone), rows.bytes());
       long epoch = cluster.parameters.epochs().at(cluster.world.nowMillis());
-      CompletableFuture<?> unused =
-          stale.call(proxy.node(), FeedProtocol.SUBMIT, new Batch(epoch, List.of(parcel)), 5000);
+      calls.add(
+          stale.call(proxy.node(), FeedProtocol.SUBMIT, new Batch(epoch, List.of(parcel)), 30_000));
       cluster.world.runFor(25);
       proxy.resume();
     }
+    cluster.world.runUntil(() -> calls.stream().allMatch(CompletableFuture::isDone), 5000);
     return copies[0];
   }
 

@@ -6,7 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
+import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.ClockSource;
 import throng.proxy.ProxyCluster.Sent;
@@ -48,6 +50,28 @@ class FastClockTest {
 
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000);
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+  }
+
+  /** A slow leader and a paused storage server have together delayed an epoch by so much. */
+  @Test
+  @ExpectedToFail("core-65: a report that waits 2 s for its epoch leaves only 3 s for the close")
+  void aSlightlyFastClockLeavesTimeForAFaultAtTheClose() {
+    long slowestClose = 4300;
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    World world = cluster.world;
+    Feed feed = cluster.feed("a");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+
+    for (int step = 0; step < 100; step++) {
+      long now = world.nowMillis();
+      cluster.send(feed, new Report("p" + step, now + 1950, 45.0005, 10.0005, 0, 0));
+      world.runFor(100);
+    }
+    cluster.finish(feed);
+
+    assertThat(cluster.sent)
+        .extracting(each -> cluster.parameters.epochs().endMillis(each.epoch) - each.sentAt)
+        .allMatch(wait -> wait + slowestClose <= 15_000);
   }
 
   /** The report keeps its time, so its redelivery is not new. */

@@ -56,6 +56,20 @@ class FullTablesTest {
   }
 
   @Test
+  void aReplayThatOutgrowsTheMemoryIsNamedInTheStatus() {
+    ProxyCluster cluster = ProxyCluster.replayingWithAnHoursCarry(1 << 20);
+    Feed feed = cluster.feed("a");
+    feed.advanceTo(START / 10_000);
+    cluster.sendCrowd(feed, 100_000, START);
+    feed.advanceTo(START / 10_000 + 1);
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.proxies)
+        .flatMap(proxy -> proxy.service().status().problems())
+        .anyMatch(problem -> problem.contains("no memory for more reports"));
+  }
+
+  @Test
   void tablesThatAreNearlyFullRefuseNoReport() {
     ProxyCluster cluster = ProxyCluster.withMemory(1, 20 << 20);
 

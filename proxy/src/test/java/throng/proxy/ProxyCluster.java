@@ -141,12 +141,17 @@ public final class ProxyCluster {
 
   /** As {@link #withDefaults}, with three proxies, 10 s epochs and another grace. */
   public static ProxyCluster withGrace(long seed, long graceMillis) {
-    return ofThree(seed, BOUNDS, graceMillis);
+    return ofThree(seed, BOUNDS, 10_000, graceMillis);
+  }
+
+  /** The same, with other epochs. */
+  static ProxyCluster withEpochAndGrace(long epochMillis, long graceMillis) {
+    return ofThree(1, BOUNDS, epochMillis, graceMillis);
   }
 
   /** As {@link #withDefaults}, with three proxies, 10 s epochs and another service area. */
   public static ProxyCluster within(long seed, Bounds bounds) {
-    return ofThree(seed, bounds, 1000);
+    return ofThree(seed, bounds, 10_000, 1000);
   }
 
   /** Three proxies, with the k, holdback and grid that a real cluster has. */
@@ -191,10 +196,19 @@ public final class ProxyCluster {
     return new ProxyCluster(1, "   ", parameters.withHoldback(0.05), maxBytes, Long.MAX_VALUE);
   }
 
-  private static ProxyCluster ofThree(long seed, Bounds bounds, long graceMillis) {
+  private static ProxyCluster ofThree(
+      long seed, Bounds bounds, long epochMillis, long graceMillis) {
     Parameters parameters =
         new Parameters(
-            bounds, K, 100, 400, List.of(1.4), 10_000, graceMillis, 3_600_000, ClockSource.WALL);
+            bounds,
+            K,
+            100,
+            400,
+            List.of(1.4),
+            epochMillis,
+            graceMillis,
+            3_600_000,
+            ClockSource.WALL);
     return new ProxyCluster(seed, "   ", parameters.withHoldback(0.05), 1 << 24, Long.MAX_VALUE);
   }
 

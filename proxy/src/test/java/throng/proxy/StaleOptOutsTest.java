@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.common.collect.Iterables;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -121,6 +123,16 @@ class StaleOptOutsTest {
     Files.writeString(file, "q\n# end\n");
     cluster.world.runFor(3000);
     assertThat(feed.hasOptedOut(feed.phone("p1"))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("feed-60: a list that is too long for a feed stops it, though the proxies screen")
+  void aListThatOutgrowsAFeedCostsNoOtherPhonesReports() throws IOException {
+    pages = page -> new Page(Integer.MAX_VALUE, page.phones());
+    listMore();
+    cluster.world.runFor(3000);
+
+    assertThatCode(() -> sendEpoch(Listed.GOOD)).doesNotThrowAnyException();
   }
 
   private void listMore() throws IOException {

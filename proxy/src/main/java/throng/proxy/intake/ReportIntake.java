@@ -31,6 +31,7 @@ public final class ReportIntake {
   private final ProxyMetrics metrics;
   private final ParcelReplicator replicator;
   private final CopyWindow window;
+  private final ReplayStall stall;
 
   public ReportIntake(
       NodeContext context,
@@ -44,6 +45,7 @@ public final class ReportIntake {
     this.clock = clock;
     this.holder = holder;
     this.metrics = metrics;
+    stall = new ReplayStall(context.loop());
     window = new CopyWindow(context.loop(), CopyWindow.BYTES);
     replicator =
         new ParcelReplicator(
@@ -65,6 +67,11 @@ public final class ReportIntake {
   /** The proxies whose links from here are too thin for them to stand in for another. */
   public Set<String> onThinLinks() {
     return replicator.onThinLinks();
+  }
+
+  /** What the operator must mend. */
+  public Optional<String> problem() {
+    return stall.problem();
   }
 
   /** For how long batches now wait for their turn. */
@@ -113,6 +120,10 @@ public final class ReportIntake {
 
   private CompletableFuture<Receipt> take(Batch batch) {
     Receipt own = holder.hold(batch);
+    // A replay's fast feeds are meant to wait for its slowest.
+    if (!clock.hasDeadlines() && !clock.beyondSlowestFeed(batch.epoch())) {
+      stall.note(own == Receipt.OVERLOADED);
+    }
     if (own != Receipt.HELD) {
       return CompletableFuture.completedFuture(own);
     }
