@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster.Reply;
 import throng.index.area.GeoJson;
 import throng.model.CloakedObjects;
@@ -368,6 +369,32 @@ class FlowAnswerTest {
     assertRefused(403, "destinations", "");
     city.use(new KeyScope(GatewayCluster.wkt(FlowCity.C), List.of(), 0, 0, 0, List.of()));
     assertThat(pairs("")).containsExactly("west east 500", "east west 40");
+  }
+
+  @Test
+  void aKeyWhoseStepEndsInsideAnHourGetsNoHourAlone() {
+    city.release(0, COMMUTE);
+    city.release(1, COMMUTE);
+    city.use(new KeyScope("", List.of(), 0, 90 * 60_000, 0, List.of()));
+    city.runUntil(190);
+
+    assertThat(pairs(between(0, 180))).isEmpty();
+    city.release(2, COMMUTE);
+    assertThat(pairs(between(0, 180))).containsExactly("west east 1500");
+  }
+
+  @Test
+  @ExpectedToFail("api-28: flows expire 4 h 15 min before their window does")
+  void aClosedHourIsAnsweredForAsLongAsItIsKept() {
+    city.leadIn();
+    city.release(0, COMMUTE);
+    String closed = city.ask(0, "/v1/flows", between(0, 60)).text();
+
+    city.publisher.expiredBefore = FlowCity.MIDNIGHT - 60;
+    city.runUntil(90);
+    city.cluster.world.runFor(1000);
+
+    assertThat(city.ask(0, "/v1/flows", between(0, 60)).text()).isEqualTo(closed);
   }
 
   @Test

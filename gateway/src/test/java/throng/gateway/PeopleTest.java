@@ -149,6 +149,19 @@ class PeopleTest {
         .isEqualTo(across.get("peak"));
   }
 
+  @Test
+  void aPointInSeveralZonesHasNoFewerVisitorsThanItsPeak() {
+    cluster.publisher.nameEstimator(4);
+    zones(2, 6, WEST, EAST);
+    station.standing = 90_000;
+    station.publish(2 * SLOT, 3 * SLOT);
+    String stepped = PEOPLE + ",'step':'15m','people':true";
+
+    JsonNode all = cluster.count(question(BOUNDS, START, START + 3 * SLOT, stepped)).json();
+
+    assertThat(all.at("/series/0/people")).isEqualTo(all.get("people"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", ",'step':'10m'"})
   void aHeatMapAcrossAChangeOfScaleHasTheMeanOfItsParts(String step) {

@@ -1,5 +1,6 @@
 package throng.gateway.answer;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -152,20 +153,39 @@ public record Answer(
     PREDICTED
   }
 
-  /** How many were, or will be, there at some time in the window. */
+  /**
+   * How many were, or will be, there at some time in the window.
+   *
+   * @param atOnce of a point, the estimate of its peak, which its visitors in people may not be
+   *     under
+   */
   public record People(
       @Nullable BigDecimal count,
       @Nullable BigDecimal min,
       @Nullable BigDecimal max,
       Method method,
-      @JsonInclude(Include.NON_NULL) @Nullable Estimate estimate) {
+      @JsonInclude(Include.NON_NULL) @Nullable Estimate estimate,
+      @JsonIgnore @Nullable Estimate atOnce) {
+    People(
+        @Nullable BigDecimal count,
+        @Nullable BigDecimal min,
+        @Nullable BigDecimal max,
+        Method method,
+        @Nullable Estimate estimate) {
+      this(count, min, max, method, estimate, null);
+    }
+
     static People of(double count, long min, long max, Method method) {
       return new People(
           Decimals.of(count), BigDecimal.valueOf(min), BigDecimal.valueOf(max), method, null);
     }
 
     People with(@Nullable Estimate itsEstimate) {
-      return new People(count, min, max, method, itsEstimate);
+      return new People(count, min, max, method, itsEstimate, atOnce);
+    }
+
+    People withPeak(@Nullable Estimate peak) {
+      return new People(count, min, max, method, estimate, peak);
     }
   }
 

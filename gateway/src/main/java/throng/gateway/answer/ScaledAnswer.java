@@ -28,6 +28,9 @@ import throng.gateway.scale.PhoneShares.Share;
  * @param ofRuns the answer about each of the factors' runs, unless there is only one
  */
 public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<Answer> ofRuns) {
+  /** Under earlier estimators, only a whole answer's visitors are raised to its peak. */
+  static final int FIRST_TO_RAISE_POINTS = 4;
+
   /** What a window has of one run, and its numbers there in phones. */
   private record Piece(Factors.Run run, Window window, Answer.Point phones) {
     Share present() {
@@ -48,6 +51,10 @@ public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<An
     Share visitors() {
       Answer.People people = requireNonNull(phones.people());
       return Estimate.share(run.ofMean(window), 1, people.estimate(), people.count(), people.max());
+    }
+
+    @Nullable Estimate atOnce() {
+      return requireNonNull(phones.people()).atOnce();
     }
 
     Share arrivals() {
@@ -73,7 +80,8 @@ public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<An
     Answer.Point whole = scaled(answer.asPoint(), pieces);
     Answer.Mean mean = answer.mean();
     Answer.Peak peak = answer.peak();
-    Estimate highest = peak(peak.estimate(), parts);
+    Estimate highest =
+        peak(peak.estimate(), pieces, Lists.transform(parts, part -> part.peak().estimate()));
     Answer.People people = requireNonNull(whole.people());
     List<Answer.Point> series = answer.series();
     return new Answer(
@@ -123,13 +131,14 @@ public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<An
     return pieces;
   }
 
-  private @Nullable Estimate peak(@Nullable Estimate ofPhones, List<Answer> parts) {
+  /** Takes the peak of all the pieces, and of each, in phones. */
+  private static @Nullable Estimate peak(
+      @Nullable Estimate ofPhones, List<Piece> pieces, List<@Nullable Estimate> ofPieces) {
     if (ofPhones == null || !ofPhones.known()) {
       return ofPhones;
     }
-    List<Factor> atPeaks = Lists.transform(factors.runs(), run -> run.ofPeak(run.window()));
-    return Streams.zip(
-            parts.stream(), atPeaks.stream(), (part, its) -> times(part.peak().estimate(), its))
+    List<Factor> atPeaks = Lists.transform(pieces, piece -> piece.run.ofPeak(piece.window));
+    return Streams.zip(ofPieces.stream(), atPeaks.stream(), ScaledAnswer::times)
         .filter(Objects::nonNull)
         .filter(Estimate::known)
         .reduce(Estimate::max)
@@ -196,7 +205,10 @@ public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<An
                 Math.round(level * weigh(pieces, Piece::usual).stated().doubleValue()), false),
         people == null
             ? null
-            : people.with(times(people.estimate(), weigh(pieces, Piece::visitors))),
+            : people.with(
+                atLeast(
+                    times(people.estimate(), weigh(pieces, Piece::visitors)),
+                    peak(people.atOnce(), pieces, Lists.transform(pieces, Piece::atOnce)))),
         point.excluded(),
         new Extras(
             extras.unit() == null ? null : Unit.PEOPLE,

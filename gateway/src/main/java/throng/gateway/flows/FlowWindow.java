@@ -71,8 +71,12 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
         periods = periods.subList(1, periods.size());
       }
     }
-    int closed =
-        (int) periods.stream().filter(each -> each.time().untilSlot() <= closedUntil).count();
+    int closed = 0;
+    for (int at = 0; at < periods.size(); at++) {
+      long end = periods.get(at).time().untilSlot();
+      boolean endsStep = clock.startOfStep(end * epochs.perSlot()) == end * epochs.perSlot();
+      closed = end <= closedUntil && endsStep ? at + 1 : closed;
+    }
     FlowWindow window =
         new FlowWindow(periods, points(periods, question.terms(), epochs), closed, newest);
     window.check(known, scope);
