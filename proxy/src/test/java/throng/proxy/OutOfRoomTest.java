@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -35,6 +36,9 @@ class OutOfRoomTest {
   private ProxyCluster cluster;
   private Feed feed;
   private double mostBytes;
+
+  /** A phone on the move is settled in every epoch, which takes the most memory. */
+  private double speed = 1;
 
   @Test
   void idsThatKeepChangingAreShedWithinTheAccount() {
@@ -94,6 +98,26 @@ class OutOfRoomTest {
                 .count());
   }
 
+  /** The limit of phones allows each an undo log, which those at rest never take. */
+  @Test
+  @ExpectedToFail("core-76: a lost site sheds phones at rest that its memory has room for")
+  void phonesAtRestAreNotShedWhileTheyFit() {
+    start("abcab");
+    speed = 0;
+    List<List<String>> thirds =
+        IntStream.range(0, 3).mapToObj(third -> next((int) (ACCOUNT.phones() * 0.38))).toList();
+    for (int epoch = 0; epoch < 8; epoch++) {
+      if (epoch == 5) {
+        cluster.proxies.get(0).crash();
+        cluster.proxies.get(3).crash();
+      }
+      report(thirds.get(epoch % 3), 10_000);
+    }
+    cluster.finish(feed);
+
+    assertThat(manifests()).allMatch(each -> admitted(each) == Shedding.ALL);
+  }
+
   @Test
   void aReplayThatOutgrowsTheAccountIsShedToo() {
     cluster = ProxyCluster.replayingWithAnHoursCarry(ACCOUNT.limit() / 2);
@@ -126,9 +150,8 @@ class OutOfRoomTest {
     run(thenMillis);
   }
 
-  /** A phone on the move is settled in every epoch, which takes the most memory. */
   private void send(String name, long time) {
-    cluster.send(feed, new Report(name, time, 45.0055, 10.0105, 1, 90));
+    cluster.send(feed, new Report(name, time, 45.0055, 10.0105, speed, 90));
   }
 
   private void run(long millis) {

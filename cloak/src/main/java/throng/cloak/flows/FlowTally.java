@@ -1,8 +1,10 @@
 package throng.cloak.flows;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import throng.model.FormatException;
 import throng.model.Input;
@@ -30,6 +32,30 @@ public final class FlowTally {
   /** An empty tally for each {@linkplain FlowPairs#part part}. */
   public static List<FlowTally> parts() {
     return Stream.generate(FlowTally::new).limit(FlowPairs.PARTS).toList();
+  }
+
+  /**
+   * Each part of some shards, {@linkplain #encode encoded}. A tally takes up to 32 bytes a leg,
+   * twice what the logs do. So only one shard's are held at a time, and then one part's.
+   *
+   * @param count adds a shard's legs to some {@link #parts}
+   */
+  public static <S> List<byte[]> encodeAll(List<S> shards, BiConsumer<S, List<FlowTally>> count) {
+    List<List<byte[]>> byShard = new ArrayList<>();
+    for (S shard : shards) {
+      List<FlowTally> parts = parts();
+      count.accept(shard, parts);
+      byShard.add(parts.stream().map(FlowTally::encode).toList());
+    }
+    List<byte[]> sums = new ArrayList<>();
+    for (int part = 0; part < FlowPairs.PARTS; part++) {
+      FlowTally sum = new FlowTally();
+      for (List<byte[]> parts : byShard) {
+        sum.add(parts.get(part));
+      }
+      sums.add(sum.encode());
+    }
+    return sums;
   }
 
   /** Adds a leg of a period, which its phone's {@link Ration} has allowed. */

@@ -88,10 +88,8 @@ final class FlowTallier {
                 counted.stream().flatMap(log -> log.blind().stream()))
             .distinct()
             .toList();
-    List<FlowTally> parts = FlowTally.parts();
-    counted.forEach(log -> log.count(schedule, period, parts));
-    return parts.stream()
-        .map(part -> Legs.of(part.encode(), work.lacking, counted.size(), whole, blind))
+    return FlowTally.encodeAll(counted, (log, parts) -> log.count(schedule, period, parts)).stream()
+        .map(part -> Legs.of(part, work.lacking, counted.size(), whole, blind))
         .toList();
   }
 }

@@ -41,6 +41,7 @@ public final class FlowCloaker {
   private final Parameters parameters;
   private final PeerClient peers;
   private final HoldbackSecret secret;
+  private CompletableFuture<?> idle = completedFuture(null);
 
   public FlowCloaker(NodeContext context, PeerClient peers, HoldbackSecret secret) {
     this.peers = peers;
@@ -51,7 +52,15 @@ public final class FlowCloaker {
 
   public CompletableFuture<Cloaked> cloak(CloakTask task) {
     return gather(task, new TreeSet<>(task.holders().keySet()), 0, new ArrayList<>())
-        .thenCompose(legs -> loop.offload(() -> cloak(task, legs)));
+        .thenCompose(legs -> inTurn(task, legs));
+  }
+
+  /** A part's tally has a sixteenth of the whole cluster's legs, so it makes one at a time. */
+  private CompletableFuture<Cloaked> inTurn(CloakTask task, List<Legs> legs) {
+    CompletableFuture<Cloaked> cloaked =
+        idle.thenCompose(turn -> loop.offload(() -> cloak(task, legs)));
+    idle = cloaked.handle((done, failure) -> true);
+    return cloaked;
   }
 
   /** Asks each shard's holder of one rank, and then the next for what is lacking. */

@@ -151,6 +151,30 @@ class EpochScannerTest {
         .isBetween(0L, phones * (MemoryAccount.SCAN_BYTES_A_PHONE + 1L));
   }
 
+  @Test
+  void onePhonesRowsAreNotReadWithoutRoom() {
+    long phone = movers(1).get(0).word(0, 0);
+    List<HeldParcel> parcels = new ArrayList<>();
+    for (int sequence = 0; sequence < 25; sequence++) {
+      Rows rows = new Rows(new byte[Parcel.MAX_ROWS * Rows.BYTES]);
+      for (int row = 0; row < rows.size(); row++) {
+        rows.set(row, phone, 450_500_000, 100_500_000, 0, 0, -row);
+      }
+      parcels.add(
+          new HeldParcel(
+              FEED, sequence, ByteBuffer.wrap(rows.bytes()).order(ByteOrder.LITTLE_ENDIAN)));
+    }
+    ScanContext context =
+        new ScanContext(
+            new Terms(1000, RULES, 1, Shedding.ALL, new int[0]), PARAMETERS.epochs(), GEOGRAPHY);
+    List<EpochScanner.Input> inputs = List.of(new EpochScanner.Input(SHARD, null, parcels));
+    BufferPool small = new BufferPool(new MemoryAccount(8 << 20), Runnable::run);
+
+    assertThat(new EpochScanner(small).scan(context, inputs, true).shards()).isEmpty();
+    assertThat(small.usedBytes()).isZero();
+    assertThat(scanner.scan(context, inputs, true).shards()).hasSize(1);
+  }
+
   private PhoneTable scan(long epoch, int admitted, PhoneTable base, List<HeldParcel> parcels) {
     ScanContext context =
         new ScanContext(
