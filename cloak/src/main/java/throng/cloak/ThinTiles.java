@@ -16,7 +16,7 @@ import throng.model.VaguePhones;
  * cell spreads even a large crowd so thinly. The numbers are exact, and must not leave the trusted
  * side.
  *
- * @param weight of the tiles' objects
+ * @param weight of the tiles' objects, whether they have any such position or not
  */
 public record ThinTiles(int patch, int weight, int phones, int blurred) {
   /** In deviations of the holdback. Noise gives so many marks to one square in thousands. */

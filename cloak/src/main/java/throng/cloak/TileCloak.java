@@ -108,9 +108,12 @@ final class TileCloak {
     releaseFast();
     releaseStill();
     boolean any = !released.isEmpty();
-    drain(tile, objects);
+    int weight = drain(tile, objects);
     if (!doubtSums.isEmpty()) {
       doubtSums.state(tile, doubted.withheld, doubtedRegions);
+    } else if (any) {
+      // Or its square's weight would show whether the tile has one position in doubt.
+      thinTiles.add(new ThinTiles(grid.quarterPatch(tile), weight, 0, 0));
     }
     skip(tile);
     return any;
@@ -245,17 +248,21 @@ final class TileCloak {
     }
   }
 
-  private void drain(int tile, CloakedObjects.Builder objects) {
+  /** Returns their weight. */
+  private int drain(int tile, CloakedObjects.Builder objects) {
+    int all = 0;
     Arrays.sort(released.elements(), 0, released.size());
     for (int i = 0; i < released.size(); i++) {
       int slot = (int) (released.getLong(i) >>> Integer.SIZE);
       int weight = (int) released.getLong(i);
       long region = grid.region(tile, 0, 0) + (slot >>> Motions.BITS);
       objects.add(CloakedObjects.key(region, slot % Long.SIZE), weight);
+      all += weight;
       if (!doubtSums.isEmpty()) {
         doubtSums.addWeight(grid.level(region), grid.index(region), weight);
       }
     }
+    return all;
   }
 
   private static int slot(int node, int motion) {

@@ -275,7 +275,7 @@ class PartitionCloakTest {
     assertThat(cloaked.takeBack(setup.grid, 20))
         .isEqualTo(
             new CloakedPartition(
-                CloakedObjects.NONE, 25, 0, 0, cloaked.denseTiles(), 0, List.of(), List.of()));
+                CloakedObjects.NONE, 25, 0, 0, cloaked.denseTiles(), 0, List.of(), cloaked.thin()));
     assertThat(RestObject.of(20, 45, 20)).isEqualTo(new RestObject(25, false));
     assertThat(RestObject.of(20, 40, 40)).isEqualTo(new RestObject(0, false));
     assertThat(RestObject.of(20, 19, 0)).isEqualTo(new RestObject(0, false));

@@ -192,6 +192,31 @@ class WitnessesTest {
     assertThat(stated().squares()).hasSize(1);
   }
 
+  /** A town's weight counted beside its thin square only if it had a position in doubt. */
+  @Test
+  void oneCoarsePhoneInATownOfFineOnesDoesNotShow() {
+    int town = tilesOfTheSquare().findFirst().orElseThrow();
+    tilesOfTheSquare()
+        .skip(1)
+        .forEach(tile -> add(40, (long) tile << 8, (long) tile << 8, 2500, 0));
+    addFine(5000, town);
+    addFine(30_000, 0);
+    double without = meanPercent();
+    add(1, (long) town << 8, (long) town << 8, 400, 0);
+
+    assertThat(without).isPositive();
+    assertThat(meanPercent()).isCloseTo(without, within(0.2));
+  }
+
+  private double meanPercent() {
+    return IntStream.range(0, 20)
+        .mapToObj(this::stated)
+        .flatMap(each -> each.squares().values().stream())
+        .mapToInt(PositionDoubt.Square::percent)
+        .average()
+        .orElse(0);
+  }
+
   private void addFine(int phones, int tile) {
     keys.addAll(Collections.nCopies(phones, CellTally.key((long) tile << 8, Motions.STILL)));
   }

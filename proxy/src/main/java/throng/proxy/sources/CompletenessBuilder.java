@@ -1,9 +1,10 @@
 package throng.proxy.sources;
 
 import com.google.common.collect.Comparators;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
@@ -27,8 +28,7 @@ final class CompletenessBuilder {
   /** The patches that are stated, with their counted and missing phones. */
   private final PatchSums listed;
 
-  /** By each patch's index. */
-  private final State[] states;
+  private final Map<PatchId, State> states = new HashMap<>();
 
   /** {@code plain} is what holds everywhere. */
   CompletenessBuilder(Shortfall shortfall, Completeness plain, Layer lapses) {
@@ -43,7 +43,6 @@ final class CompletenessBuilder {
     lapsed = lapses.spreadAll(present);
     hidden = patches.empty();
     listed = patches.empty();
-    states = new State[patches.size()];
   }
 
   Completeness build() {
@@ -128,15 +127,20 @@ final class CompletenessBuilder {
   }
 
   private void findStates() {
-    Arrays.fill(states, State.COMPLETE);
     for (Served each : shortfall.served) {
       each.ground().forEach(key -> worsen(key, each.state()));
     }
-    listed.forEach((key, phones) -> worsen(key, states[key.parent().index]));
+    listed.forEach((key, phones) -> worsen(key, stateOf(key.parent())));
   }
 
   private void worsen(PatchId key, State state) {
-    states[key.index] = states[key.index].worse(state);
+    if (state != State.COMPLETE) {
+      states.merge(key, state, State::worse);
+    }
+  }
+
+  private State stateOf(PatchId key) {
+    return states.getOrDefault(key, State.COMPLETE);
   }
 
   /** Leaves the smallest patches of a level to their parents' rest, which takes on their state. */
@@ -153,7 +157,7 @@ final class CompletenessBuilder {
         (key, phones) -> {
           PatchId judged = key.level().compareTo(level) < 0 ? key.parent() : key;
           if (judged.level() == level && !kept.has(judged)) {
-            worsen(key.parent(), states[key.index]);
+            worsen(key.parent(), stateOf(key));
             listed.remove(key);
           }
         });
@@ -178,7 +182,7 @@ final class CompletenessBuilder {
         patches.noise().stated(missing.of(key)),
         patches.noise().stated(lapsed.of(key)),
         Math.max(mayBeCrowded(key) ? 1 : 0, hundredths),
-        states[key.index]);
+        stateOf(key));
   }
 
   private boolean hasSpread(PatchId key) {

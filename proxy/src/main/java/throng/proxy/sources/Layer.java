@@ -8,7 +8,10 @@ import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.SourceNoise.Counted;
 
-/** Some phones by patch, as held back. A draw is most of its cost, so each is made once. */
+/**
+ * Some phones by patch, as held back. All that it tells is a function of each patch's noisy count.
+ * A draw is most of its cost, so each is made once.
+ */
 final class Layer {
   /** A patch's own count is not drawn if it would have less weight than this in a guess. */
   private static final double LEAST_TRUST = 0.01;
@@ -20,24 +23,43 @@ final class Layer {
   private final PatchSums drawn;
   private @Nullable PatchSums shown;
 
-  /** The exact sums must not change any more. */
+  /** Only {@link ExactSums} makes one. */
   Layer(Patches patches, Counted kind, int source, PatchSums exact) {
+    this(patches, kind, source, exact, patches.empty());
+  }
+
+  private Layer(Patches patches, Counted kind, int source, PatchSums exact, PatchSums drawn) {
     this.patches = patches;
     this.kind = kind;
     this.source = source;
     this.exact = exact;
-    drawn = patches.empty();
+    this.drawn = drawn;
+  }
+
+  /** With so many more phones, and the same draws. */
+  Layer plus(PatchSums more) {
+    if (more.isEmpty()) {
+      return this;
+    }
+    PatchSums both = exact.copy();
+    more.forEach(both::addTo);
+    return new Layer(patches, kind, source, both, drawn);
+  }
+
+  /** The patches whose counts reach the floor, whatever their parents' do. */
+  List<PatchId> overFloor() {
+    // Under k never do, so they need no draw.
+    List<PatchId> some = exact.those(key -> patches.noise().mayShow(exact.of(key)));
+    draw(some);
+    return some.stream().filter(key -> noisy(key) >= patches.noise().floor()).toList();
   }
 
   /** The patches that have enough to show, if their parents have. */
   PatchSums shown() {
     if (shown == null) {
       PatchSums found = patches.empty();
-      List<PatchId> some = exact.those(this::mayShow);
-      draw(some);
-      for (PatchId key : some) {
-        boolean reached = key.equals(Patches.WHOLE) || found.has(key.parent());
-        if (reached && noisy(key) >= patches.noise().floor()) {
+      for (PatchId key : overFloor()) {
+        if (key.equals(Patches.WHOLE) || found.has(key.parent())) {
           found.put(key, noisy(key));
         }
       }
@@ -53,6 +75,15 @@ final class Layer {
     }
   }
 
+  /** Has a tile's count show though it is small, and gives it to each parent that did not show. */
+  void show(List<PatchId> tiles) {
+    PatchSums more = patches.empty();
+    tiles.stream()
+        .filter(key -> !shown().has(key))
+        .forEach(key -> more.addUpwards(key, noisy(key)));
+    more.forEach((key, phones) -> shown().put(key, Math.max(of(key), phones)));
+  }
+
   double of(PatchId key) {
     return shown().of(key);
   }
@@ -61,25 +92,20 @@ final class Layer {
     return shown().isEmpty();
   }
 
-  /** Whether a patch has enough phones to show, if its noisy count then reaches the floor. */
-  boolean mayShow(PatchId key) {
-    return patches.noise().mayShow(exact.of(key));
-  }
-
   /**
    * A patch's count, whether it shows or not. It may be negative. It has the same draw that kept
    * the patch from showing, so it is no second look.
    */
   double noisy(PatchId key) {
-    return noisyWith(key, 0);
-  }
-
-  /** The same, with so many more phones. */
-  double noisyWith(PatchId key, double more) {
     if (!drawn.has(key)) {
       drawn.put(key, heldBack(patches.noise(), key));
     }
-    return patches.noise().noisyIn(key.level(), exact.of(key) + more, (int) drawn.of(key));
+    return patches.noise().noisyIn(key.level(), exact.of(key), (int) drawn.of(key));
+  }
+
+  /** The same, or 0 if noise alone could make it. Phones are faint from half the floor. */
+  double faint(PatchId key) {
+    return noisy(key) >= patches.noise().faintFloor() ? noisy(key) : 0;
   }
 
   private double heldBack(SourceNoise noise, PatchId key) {

@@ -1,5 +1,7 @@
 package throng.proxy.sources;
 
+import static throng.proxy.sources.Patches.PAGE;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,13 +10,12 @@ import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
-import throng.proxy.wire.TileCounts;
 
 /** A number for each of some patches. That of any other is 0. */
 final class PatchSums {
   private final Patches patches;
   private final BitSet listed = new BitSet();
-  private double[] values = {};
+  private final double[][] values;
 
   /** Makes one number of another. */
   interface Term {
@@ -23,13 +24,7 @@ final class PatchSums {
 
   PatchSums(Patches patches) {
     this.patches = patches;
-  }
-
-  /** Adds to each tile, and to the patches that hold it. */
-  void add(TileCounts counts) {
-    for (int i = 0; i < counts.tiles().length; i++) {
-      addUpwards(patches.tile(counts.tiles()[i]), counts.counts()[i]);
-    }
+    values = new double[patches.pages()][];
   }
 
   void addUpwards(PatchId key, double phones) {
@@ -45,10 +40,10 @@ final class PatchSums {
   }
 
   void put(PatchId key, double value) {
-    if (key.index >= values.length) {
-      values = Arrays.copyOf(values, Math.max(patches.size(), 2 * values.length));
+    if (values[key.index / PAGE] == null) {
+      values[key.index / PAGE] = new double[PAGE];
     }
-    values[key.index] = value;
+    values[key.index / PAGE][key.index % PAGE] = value;
     listed.set(key.index);
   }
 
@@ -58,7 +53,8 @@ final class PatchSums {
   }
 
   double of(PatchId key) {
-    return key.index < values.length ? values[key.index] : 0;
+    double[] page = values[key.index / PAGE];
+    return page == null ? 0 : page[key.index % PAGE];
   }
 
   boolean has(PatchId key) {
@@ -72,20 +68,20 @@ final class PatchSums {
   /** Visits each patch that it has, after its parent. */
   void forEach(ObjDoubleConsumer<PatchId> action) {
     for (int at = listed.nextSetBit(0); at >= 0; at = listed.nextSetBit(at + 1)) {
-      action.accept(patches.at(at), values[at]);
+      action.accept(patches.at(at), values[at / PAGE][at % PAGE]);
     }
   }
 
   /** The same, before its parent. */
   void forEachUpwards(ObjDoubleConsumer<PatchId> action) {
     for (int at = listed.length() - 1; at >= 0; at = listed.previousSetBit(at - 1)) {
-      action.accept(patches.at(at), values[at]);
+      action.accept(patches.at(at), values[at / PAGE][at % PAGE]);
     }
   }
 
   /** Those of its patches that pass a test, each after its parent. */
   List<PatchId> those(Predicate<PatchId> test) {
-    return those(listed, test);
+    return those(0, Integer.MAX_VALUE, test);
   }
 
   /** Those of a level. */
@@ -94,14 +90,12 @@ final class PatchSums {
   }
 
   List<PatchId> at(PatchLevel level, Predicate<PatchId> test) {
-    BitSet both = (BitSet) listed.clone();
-    both.and(patches.indexes(level));
-    return those(both, test);
+    return those(patches.first(level), patches.end(level), test);
   }
 
-  private List<PatchId> those(BitSet indexes, Predicate<PatchId> test) {
-    List<PatchId> some = new ArrayList<>(indexes.cardinality());
-    for (int at = indexes.nextSetBit(0); at >= 0; at = indexes.nextSetBit(at + 1)) {
+  private List<PatchId> those(int first, int end, Predicate<PatchId> test) {
+    List<PatchId> some = new ArrayList<>();
+    for (int at = listed.nextSetBit(first); at >= 0 && at < end; at = listed.nextSetBit(at + 1)) {
       if (test.test(patches.at(at))) {
         some.add(patches.at(at));
       }
@@ -127,7 +121,7 @@ final class PatchSums {
 
   PatchSums copy() {
     PatchSums copy = patches.empty();
-    copy.values = values.clone();
+    Arrays.setAll(copy.values, page -> values[page] == null ? null : values[page].clone());
     copy.listed.or(listed);
     return copy;
   }

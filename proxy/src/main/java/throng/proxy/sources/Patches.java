@@ -1,11 +1,7 @@
 package throng.proxy.sources;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -13,29 +9,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Box;
 import throng.model.Grid;
-import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.TileCounts;
 
 /**
- * The fixed tree of patches that {@link throng.model.Completeness} is stated on, as far as one
- * epoch uses it. Each patch is numbered when it is first asked for, after its parent, so that
- * {@link PatchSums} are arrays however large the map is. It is for one thread.
+ * The fixed tree of patches that {@link throng.model.Completeness} is stated on. They are numbered
+ * from the whole down, by level and id, so no order of them depends on where any phone is. It is
+ * for one thread.
  */
 public final class Patches {
   static final PatchId WHOLE = new PatchId(PatchLevel.WHOLE, 0, null, 0);
 
   private static final double DEVIATIONS = 3;
-  private static final int PAGE = 1024;
+
+  /** Most of a large map is empty, so what is kept by a patch's number is kept in pages. */
+  static final int PAGE = 256;
 
   private final Grid grid;
   private final SourceNoise noise;
-  private final List<PatchId> all = new ArrayList<>(List.of(WHOLE));
-
-  /** By level, and by id in pages. Tiles come in order, so a hash would only scatter them. */
-  private final PatchId[][][] pages;
-
-  /** The indexes of each level's. */
-  private final Map<PatchLevel, BitSet> byLevel = new EnumMap<>(PatchLevel.class);
+  private final PatchId[][] pages;
 
   /** From the finest up. */
   public enum PatchLevel {
@@ -96,9 +87,7 @@ public final class Patches {
   public Patches(Grid grid, SourceNoise noise) {
     this.grid = grid;
     this.noise = noise;
-    pages = new PatchId[PatchLevel.values().length][grid.tiles() / PAGE + 1][];
-    Stream.of(PatchLevel.values()).forEach(level -> byLevel.put(level, new BitSet()));
-    indexes(PatchLevel.WHOLE).set(WHOLE.index);
+    pages = new PatchId[pages()][];
   }
 
   Grid grid() {
@@ -109,17 +98,33 @@ public final class Patches {
     return noise;
   }
 
-  /** How many have been numbered. */
-  int size() {
-    return all.size();
+  /** How many pages their numbers fill. */
+  int pages() {
+    return end(PatchLevel.TILE) / PAGE + 1;
   }
 
-  BitSet indexes(PatchLevel level) {
-    return Objects.requireNonNull(byLevel.get(level));
+  /** The number of a level's patch with id 0. */
+  int first(PatchLevel level) {
+    return switch (level) {
+      case WHOLE -> 0;
+      case DISTRICT -> 1;
+      case SQUARE -> 1 + grid.districts();
+      case TILE -> 1 + grid.districts() + grid.tiles();
+    };
   }
 
+  /** The first number after a level's. */
+  int end(PatchLevel level) {
+    return switch (level) {
+      case WHOLE -> 1;
+      case DISTRICT -> first(PatchLevel.SQUARE);
+      case SQUARE, TILE -> first(level) + grid.tiles();
+    };
+  }
+
+  /** One that has been asked for. */
   PatchId at(int index) {
-    return all.get(index);
+    return index == WHOLE.index ? WHOLE : pages[index / PAGE][index % PAGE];
   }
 
   /** Phones that are in no tile are only in the whole. */
@@ -127,23 +132,19 @@ public final class Patches {
     return tile == TileCounts.NO_TILE ? WHOLE : patch(PatchLevel.TILE, tile);
   }
 
-  @SuppressWarnings("EnumOrdinal") // It is only an index.
   PatchId patch(PatchLevel level, int id) {
     if (level == PatchLevel.WHOLE) {
       return WHOLE;
     }
-    PatchId[][] ofLevel = pages[level.ordinal()];
-    if (ofLevel[id / PAGE] == null) {
-      ofLevel[id / PAGE] = new PatchId[PAGE];
+    int index = first(level) + id;
+    if (pages[index / PAGE] == null) {
+      pages[index / PAGE] = new PatchId[PAGE];
     }
-    PatchId[] page = ofLevel[id / PAGE];
-    if (page[id % PAGE] == null) {
-      PatchId parent = parent(level, id);
-      page[id % PAGE] = new PatchId(level, id, parent, all.size());
-      indexes(level).set(all.size());
-      all.add(page[id % PAGE]);
+    PatchId[] page = pages[index / PAGE];
+    if (page[index % PAGE] == null) {
+      page[index % PAGE] = new PatchId(level, id, parent(level, id), index);
     }
-    return page[id % PAGE];
+    return page[index % PAGE];
   }
 
   private PatchId parent(PatchLevel level, int id) {
@@ -196,32 +197,6 @@ public final class Patches {
 
   PatchSums empty() {
     return new PatchSums(this);
-  }
-
-  /** Exact sums. A patch's includes its children's. */
-  PatchSums sum(TileCounts counts) {
-    PatchSums sums = empty();
-    sums.add(counts);
-    return sums;
-  }
-
-  /** Held back, each patch with a noise of its own. */
-  Layer hold(Counted kind, int source, PatchSums exact) {
-    return new Layer(this, kind, source, exact);
-  }
-
-  /** Gives each patch at least the phones of those of its children that have enough to show. */
-  void raiseParents(PatchSums sums) {
-    PatchSums least = empty();
-    for (int at = size() - 1; at >= 0; at--) {
-      PatchId key = at(at);
-      if (least.has(key)) {
-        sums.put(key, Math.max(sums.of(key), least.of(key)));
-      }
-      if (at > 0 && sums.of(key) >= noise.floor() / 2) {
-        least.addTo(key.parent(), sums.of(key));
-      }
-    }
   }
 
   /**

@@ -105,9 +105,9 @@ final class Refill {
     private final PatchSums present;
     private final ListMultimap<PatchId, PatchId> children;
     private final Layer heldUnshed =
-        patches.hold(Counted.CARRIED_UNSHED, ALL_SOURCES, patches.sum(unshed));
+        new ExactSums(patches, unshed).hold(Counted.CARRIED_UNSHED, ALL_SOURCES);
     private final Layer heldBack =
-        patches.hold(Counted.CARRIED_BACK, ALL_SOURCES, patches.sum(back));
+        new ExactSums(patches, back).hold(Counted.CARRIED_BACK, ALL_SOURCES);
     final PatchSums lacking = patches.empty();
 
     Placing(PatchSums present) {
@@ -124,7 +124,6 @@ final class Refill {
         return;
       }
       List<Reading> alike = new ArrayList<>(children.get(key).stream().map(this::read).toList());
-      alike.sort(Comparator.comparingInt(each -> each.key.id()));
       List<Reading> apart = new ArrayList<>();
       double left = all;
       double people = present.of(key);

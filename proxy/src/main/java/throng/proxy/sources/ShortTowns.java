@@ -4,6 +4,7 @@ import static throng.model.Completeness.MOST_MISSING;
 import static throng.proxy.sources.Shortfall.ALL_SOURCES;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
 import throng.model.Completeness;
@@ -52,7 +52,7 @@ final class ShortTowns {
   private final Map<String, SourceJudge> byName;
   private final @Nullable Census census;
   private final Supplier<PatchSums> had;
-  private final Supplier<PatchSums> marked;
+  private final Supplier<Layer> withMarked;
   private Map<Key, ShortTown> towns = new LinkedHashMap<>();
 
   private record Key(String source, Kind kind, PatchId patch) {}
@@ -88,8 +88,9 @@ final class ShortTowns {
     Census valid = last != null && last.isOf(patches.grid()) ? last : null;
     census = valid;
     had = Suppliers.memoize(() -> valid == null ? patches.empty() : valid.numbers(patches));
-    marked = Suppliers.memoize(() -> patches.sum(facts.counts().marked()));
-    grounds.held().draw(grounds.present().those(grounds.held()::mayShow));
+    withMarked =
+        Suppliers.memoize(
+            () -> new ExactSums(patches, facts.counts().marked()).holdWith(grounds.held()));
     memory.townsIn(facts).forEach(this::keep);
     for (SourceJudge source : sources) {
       source.writeOffs().forEach(each -> find(source, each));
@@ -152,7 +153,8 @@ final class ShortTowns {
     if (census == null || facts.shed() || town.kept() <= (1 - DESERTED) * town.due()) {
       return false;
     }
-    double left = Math.max(had.get().of(patch), nowWith(patch, marked.get().of(patch)));
+    double left =
+        Math.max(had.get().of(patch), nowIn(withMarked.get(), patch, facts.counts().marked()));
     return left < EMPTIED * town.kept() && patches.beyondNoise(town.kept() - left, 1);
   }
 
@@ -173,16 +175,16 @@ final class ShortTowns {
 
   /** A patch's phones, as held back, and as if none had been shed. */
   private double now(PatchId patch) {
-    return nowWith(patch, 0) / facts.admittedShare();
+    return nowIn(grounds.held(), patch, TileCounts.NONE) / facts.admittedShare();
   }
 
-  private double nowWith(PatchId patch, double more) {
+  /** Takes a layer of the counted phones and so many more. */
+  private double nowIn(Layer phones, PatchId patch, TileCounts more) {
     if (patch.equals(Patches.WHOLE)) {
-      return (double) (facts.stored() + patches.noise().phones(Counted.ABSENT, ALL_SOURCES, more));
+      long others = patches.noise().phones(Counted.ABSENT, ALL_SOURCES, (double) more.total());
+      return (double) (facts.stored() + others);
     }
-    return patches.noise().mayShow(grounds.present().of(patch) + more)
-        ? Math.max(0, grounds.held().noisyWith(patch, more))
-        : 0;
+    return phones.faint(patch);
   }
 
   /** A patch that is not in the census may have had any number. */
@@ -267,25 +269,25 @@ final class ShortTowns {
 
   /** By how many of a group's missing phones each patch is short. */
   private PatchSums missed(SourceJudge source, Group group) {
-    PatchSums sums = patches.sum(grounds.of(source.name(), group).missing());
+    ExactSums sums = new ExactSums(patches, grounds.of(source.name(), group).missing());
     PatchSums dents = patches.empty();
     if (group != Group.FORMER) {
-      patches
-          .hold(Counted.ABSENT, ALL_SOURCES, sums)
+      sums.hold(Counted.ABSENT, ALL_SOURCES)
           .shown()
           .forEach((key, missing) -> dents.put(key, dent(key, unshed(missing))));
       return dents;
     }
     // The tables have only those that ran out in this epoch, which must be more than a night's.
-    Layer held = patches.hold(Counted.RAN_OUT, ALL_SOURCES, sums);
+    Layer held = sums.hold(Counted.RAN_OUT, ALL_SOURCES);
     double epochs = Math.max(1, (double) SenderCount.LATELY_MILLIS / (double) facts.epochMillis());
-    sums.forEach(
-        (key, exact) -> {
-          double ranOut = held.mayShow(key) ? unshed(held.noisy(key)) : 0;
-          if (ranOut > Fall.drift(facts.epochMillis()) * mostHad(key)) {
-            dents.put(key, dent(key, epochs * ranOut));
-          }
-        });
+    fewer(source)
+        .forEach(
+            (key, fewer) -> {
+              double ranOut = held.noisy(key) >= facts.rules().k() ? unshed(held.noisy(key)) : 0;
+              if (ranOut > Fall.drift(facts.epochMillis()) * mostHad(key)) {
+                dents.put(key, Math.min(fewer, epochs * ranOut));
+              }
+            });
     return dents;
   }
 
@@ -374,28 +376,29 @@ final class ShortTowns {
   }
 
   /** Adds the phones that the tables have given up, beside those that are {@code out} anyway. */
-  void addLacking(PatchSums out) {
+  void addLacking(ExactSums out) {
+    double share = facts.admittedShare();
     towns.forEach(
         (key, town) -> {
-          double left = (town.due() - now(key.patch)) * facts.admittedShare() - out.of(key.patch);
-          double lacking = Math.min(town.lacking() * facts.admittedShare(), left);
-          if (key.kind == Kind.LOST && lacking > 0) {
-            out.addUpwards(key.patch, lacking);
+          if (key.kind == Kind.LOST) {
+            out.fill(key.patch, (town.due() - now(key.patch)) * share, town.lacking() * share);
           }
         });
   }
 
   /** Says what holds in each, and in the ground that has shrunk as some sender fell. */
   void serve(Shortfall shortfall) {
-    Map<State, Set<PatchId>> byState =
-        Maps.filterEntries(towns, each -> isShort(each.getKey().patch, each.getValue()))
-            .entrySet()
-            .stream()
-            .collect(
-                Collectors.groupingBy(
-                    each -> blame(each.getValue()),
-                    Collectors.mapping(each -> each.getKey().patch, Collectors.toSet())));
-    byState.forEach((state, ground) -> shortfall.serve(ground, state));
+    towns.forEach(
+        (key, town) -> {
+          if (isShort(key.patch, town)) {
+            SourceJudge source = byName.get(town.source());
+            // One that lacks so few was found by its thin ground, which may be any of its source's.
+            boolean thin = town.kept() > (1 - MOST_MISSING) * town.due();
+            Set<PatchId> ground = Set.of(key.patch);
+            shortfall.serve(
+                thin && source != null ? source.own(ground, patches) : ground, blame(town));
+          }
+        });
     for (SourceJudge source : sources) {
       List<SenderJudge> fallen = source.fallenSenders();
       List<PatchId> ground = fallen.isEmpty() ? List.of() : where(fewer(source), MOST_MISSING);
@@ -426,10 +429,11 @@ final class ShortTowns {
       return census;
     }
     PatchSums next = patches.empty();
-    grounds.present().forEach((key, exact) -> next.put(key, now(key)));
-    patches
-        .sum(unvouched())
-        .forEach((key, missing) -> raise(next, key, Math.min(mostHad(key), nowWith(key, missing))));
+    TileCounts unvouched = unvouched();
+    Layer due = new ExactSums(patches, unvouched).holdWith(grounds.held());
+    for (PatchId key : Iterables.concat(due.overFloor(), had.get().those(any -> true))) {
+      next.put(key, Math.max(now(key), Math.min(mostHad(key), nowIn(due, key, unvouched))));
+    }
     if (anySender(SenderJudge::slowsCensus)) {
       double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));
       had.get().forEach((key, phones) -> raise(next, key, kept * phones));

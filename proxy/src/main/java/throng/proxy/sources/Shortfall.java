@@ -13,8 +13,9 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import throng.client.wire.Account;
+import throng.client.wire.Parcel;
 import throng.model.Completeness;
 import throng.model.Completeness.State;
 import throng.model.SourceRule;
@@ -90,26 +91,22 @@ final class Shortfall {
     phones = counts.senders().stream().mapToLong(SenderCount::phones).sum();
     refill = new Refill(facts, patches);
 
-    PatchSums out = patches.empty();
+    ExactSums out = new ExactSums(patches);
     sources.forEach(each -> addMissing(each, out));
     towns.addLacking(out);
-    senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
-    long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
-    out.add(counts.marked());
-    out.addTo(Patches.WHOLE, (double) -markedNowhere);
-    Set<PatchId> guessed = addNameless(out);
-    absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
-    if (!guessed.isEmpty()) {
-      serve(Sets.intersection(patches.footprint(absent.shown()), guessed), State.UNKNOWN);
+    senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.total())) > 0;
+    out.add(ExactSums.placed(patches, counts.marked()));
+    ExactSums nameless = namelessBeyond(out);
+    out.add(nameless);
+    absent = out.raised(Counted.ABSENT, ALL_SOURCES).hold(Counted.ABSENT, ALL_SOURCES);
+    if (counts.nameless().total() > 0) {
+      addGuessed(nameless);
     }
+    long markedNowhere = ExactSums.nowhere(counts.marked());
     long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden() + markedNowhere);
     hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
-    long noTile = counts.unplaced().in(TileCounts.NO_TILE);
-    PatchSums rough = patches.sum(counts.unplaced());
-    rough.addTo(Patches.WHOLE, (double) -noTile);
-    unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, rough);
-    nowhere = noise.shown(Counted.UNPLACED, ALL_SOURCES, noTile);
-
+    unplaced = ExactSums.placed(patches, counts.unplaced()).hold(Counted.UNPLACED, ALL_SOURCES);
+    nowhere = noise.shown(Counted.UNPLACED, ALL_SOURCES, ExactSums.nowhere(counts.unplaced()));
     sources.forEach(
         each -> serve(each.state == State.COMPLETE ? Set.of() : each.area(patches), each.state));
     addLacking();
@@ -119,7 +116,7 @@ final class Shortfall {
     addUnknown();
     towns.serve(this);
     // The holdback hides a few phones, but never most of them.
-    if (out.of(Patches.WHOLE) > (double) phones && absent.isEmpty()) {
+    if (out.total() > (double) phones && absent.isEmpty()) {
       serve(EVERYWHERE, State.UNKNOWN);
     }
     // Too few to show may be just over 2% of an area, whose coverage must then allow for them.
@@ -131,7 +128,7 @@ final class Shortfall {
   /** States it for each patch. */
   Completeness state() {
     Layer lapsed = everywhere() == State.UNKNOWN ? noLayer() : lapsed();
-    if (lapsed.isEmpty() && lapsing.isEmpty()) {
+    if (lapsed.isEmpty()) {
       addLagging();
     }
     Completeness plain = Completeness.unlisted(facts.admitted(), refill.reached(), everywhere());
@@ -149,17 +146,17 @@ final class Shortfall {
   }
 
   private Layer noLayer() {
-    return patches.hold(Counted.LAPSED, ALL_SOURCES, patches.empty());
+    return new ExactSums(patches).hold(Counted.LAPSED, ALL_SOURCES);
   }
 
   /** Adds a source's missing phones, less those that usually run out. */
-  private void addMissing(SourceJudge source, PatchSums all) {
+  private void addMissing(SourceJudge source, ExactSums all) {
     List<SenderJudge> behind = source.those(SenderJudge::owesPhones);
     if (SourceJudge.sum(behind, SenderCount::missing) == 0) {
       return;
     }
     // A group's tiles may also have phones that their senders have vouched for since.
-    PatchSums theirs = patches.empty();
+    ExactSums theirs = new ExactSums(patches);
     behind.stream()
         .filter(each -> SourceMemory.isDoubted(each.last))
         .collect(Collectors.groupingBy(each -> each.last.group()))
@@ -176,15 +173,13 @@ final class Shortfall {
             .mapToDouble(each -> each.excused / (double) Math.max(1, each.peak.phones()))
             .reduce(
                 number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
-    PatchSums beyond = patches.empty();
-    theirs.forEach(
-        (key, missing) -> {
-          double usual = number == 0 ? 0 : share * (grounds.present().of(key) + missing);
-          beyond.addTo(key, missing - Math.min(missing, Math.min(number, usual)));
-        });
+    ExactSums beyond =
+        theirs.with(
+            grounds.present(),
+            (missing, present) ->
+                Math.max(0, missing - Math.min(number, share * (present + missing))));
     // What is usual in a large patch must not hide a town's loss in it.
-    patches.raiseParents(beyond);
-    beyond.forEach(all::addTo);
+    all.add(beyond.raised(Counted.ABSENT, source.subject.number()));
   }
 
   private static boolean isNewlyBehind(SenderJudge sender) {
@@ -195,11 +190,11 @@ final class Shortfall {
    * Adds some senders' share of some tiles' phones, which are summed {@code among} more senders.
    */
   private void addAtMost(
-      PatchSums sums, TileCounts tiles, List<SenderJudge> senders, List<SenderJudge> among) {
+      ExactSums sums, TileCounts tiles, List<SenderJudge> senders, List<SenderJudge> among) {
     double most = (double) SourceJudge.sum(among, SenderCount::missing);
     if (most > 0) {
       double weight = senders.stream().mapToDouble(SenderJudge::allMissing).sum() / most;
-      patches.sum(tiles).forEach((key, some) -> sums.addTo(key, weight * Math.min(some, most)));
+      sums.add(new ExactSums(patches, tiles).map(some -> weight * Math.min(some, most)));
     }
   }
 
@@ -207,7 +202,7 @@ final class Shortfall {
    * Rows that name no phone may be of phones that no table has. Each stands for as much of a phone
    * as a good row does. No feed sheds them.
    */
-  private Set<PatchId> addNameless(PatchSums out) {
+  private ExactSums namelessBeyond(ExactSums out) {
     double good =
         sources.stream()
             .mapToDouble(
@@ -218,20 +213,19 @@ final class Shortfall {
     double perRow =
         Math.min(
             1, (double) phones / facts.admittedShare() / Math.max(1, good * facts.carryEpochs()));
-    Set<PatchId> guessed = new HashSet<>();
-    patches
-        .sum(counts.nameless())
-        .forEach(
-            (key, rows) -> {
-              double more = Math.max(0, rows * perRow * facts.admittedShare() - out.of(key));
-              out.addTo(key, more);
-              // They may as well be of phones that still stand, so that no coverage can be given.
-              if (more > Subject.SLACK * (grounds.present().of(key) + out.of(key))) {
-                guessed.add(key);
-              }
-            });
-    patches.raiseParents(out);
-    return guessed;
+    return new ExactSums(patches, counts.nameless())
+        .with(out, (rows, known) -> Math.max(0, rows * perRow * facts.admittedShare() - known));
+  }
+
+  /** Those rows may as well be of phones that still stand, so that no coverage can be given. */
+  private void addGuessed(ExactSums nameless) {
+    Layer held = nameless.raised(Counted.NAMELESS, ALL_SOURCES).hold(Counted.NAMELESS, ALL_SOURCES);
+    Set<PatchId> ground = patches.footprint(absent.shown());
+    ground.removeIf(
+        key ->
+            key.andAbove().anyMatch(each -> held.faint(each) == 0)
+                || held.noisy(key) <= Subject.SLACK * (grounds.held().noisy(key) + absent.of(key)));
+    serve(ground, State.UNKNOWN);
   }
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
@@ -240,28 +234,28 @@ final class Shortfall {
         sources.stream().anyMatch(SourceJudge::lacks) ? clearGround(absent, excused) : Set.of();
     for (SourceJudge source : sources) {
       if (source.awaitsPhones()) {
-        PatchSums left = patches.empty();
+        ExactSums left = new ExactSums(patches);
         source.those(SenderJudge::mayBeOff).stream()
             .map(each -> ground(source, each.last.group()))
             .distinct()
-            .forEach(each -> left.add(TileCounts.sum(List.of(each.missing(), each.standing()))));
+            .forEach(each -> left.add(new ExactSums(patches, each.missing(), each.standing())));
         if (source.senders.stream()
             .anyMatch(each -> each.mayBeOff() && !SourceMemory.isDoubted(each.last))) {
-          left.add(counts.ranOut());
+          left.add(new ExactSums(patches, counts.ranOut()));
         }
-        Set<PatchId> theirs =
-            patches.footprint(patches.hold(Counted.LEFT, ALL_SOURCES, left).shown());
+        Set<PatchId> theirs = patches.footprint(left.hold(Counted.LEFT, ALL_SOURCES).shown());
         serve(theirs.isEmpty() ? source.area(patches) : theirs, State.FALLEN);
         source.blame(SourceRule.FALLEN, Double.NaN);
       }
-      if (source.lacks() && !ground.isEmpty()) {
-        serve(ground, source.isGuessed() ? State.UNKNOWN : State.SHORT);
+      Set<PatchId> clear = source.lacks() ? source.own(ground, patches) : Set.of();
+      if (!clear.isEmpty()) {
+        serve(clear, source.isGuessed() ? State.UNKNOWN : State.SHORT);
       } else if (source.lacks()) {
         // They are too few to show anywhere, so a number would be off if they are many.
         boolean unlocated =
             source.senders.stream()
                 .allMatch(each -> !each.last.group().locates() && each.unexcused() == 0);
-        Set<PatchId> own = overlap(watch(source), source.area(patches));
+        Set<PatchId> own = source.own(watch(source), patches);
         SenderCount count = source.subject.count();
         boolean many =
             source.subject.over(
@@ -272,28 +266,37 @@ final class Shortfall {
                   ? source.area(patches)
                   : Set.of(),
               State.UNKNOWN);
-          own = patches.footprint(absent.shown());
+          own = source.own(patches.footprint(absent.shown()), patches);
         }
         serve(own, many || source.isGuessed() ? State.UNKNOWN : State.SHORT);
       }
     }
   }
 
-  /** A guess at where a source lacks phones goes no further than its declared area. */
-  private Set<PatchId> overlap(Set<PatchId> some, Set<PatchId> others) {
-    return Set.copyOf(
-        Sets.union(
-            Sets.filter(some, key -> key.within(others)),
-            Sets.filter(others, key -> key.within(some))));
-  }
-
   /** Marks that come in the grace are tallied an epoch before their feed declares them. */
   private void addStrayMarks() {
     long known = sources.stream().mapToLong(each -> each.subject.count().marked()).sum();
     long all = counts.senders().stream().mapToLong(SenderCount::marked).sum();
-    if (noise.shown(Counted.FIXLESS, ALL_SOURCES, all - known) > 0) {
-      serve(patches.footprint(absent.shown()), State.UNKNOWN);
+    if (noise.shown(Counted.FIXLESS, ALL_SOURCES, all - known) == 0) {
+      return;
     }
+    Set<Long> undeclared = new HashSet<>(counts.runs().keySet());
+    sources.forEach(
+        source ->
+            source
+                .subject
+                .declared()
+                .all()
+                .all()
+                .forEach(each -> undeclared.remove(each.run().feed())));
+    Set<Integer> theirs = undeclared.stream().map(Parcel::source).collect(Collectors.toSet());
+    List<SourceJudge> owners =
+        sources.stream().filter(each -> theirs.contains(each.subject.number())).toList();
+    Set<PatchId> ground = patches.footprint(absent.shown());
+    if (owners.isEmpty() || owners.size() < theirs.size()) {
+      serve(ground, State.UNKNOWN);
+    }
+    owners.forEach(each -> serve(each.own(ground, patches), State.UNKNOWN));
   }
 
   /** Phones that barely show may do so only in a patch far larger than their ground. */
@@ -307,12 +310,12 @@ final class Shortfall {
   /** Where a source's phones are, from the next epoch on. */
   private Set<PatchId> watch(SourceJudge source) {
     source.watched = true;
-    PatchSums theirs = patches.empty();
+    ExactSums theirs = new ExactSums(patches);
     for (Group group : List.of(Group.WATCHED, Group.QUIET)) {
-      theirs.add(ground(source, group).standing());
-      theirs.add(ground(source, group).missing());
+      Ground each = ground(source, group);
+      theirs.add(new ExactSums(patches, each.standing(), each.missing()));
     }
-    return patches.footprint(patches.hold(Counted.PHONES, source.subject.number(), theirs).shown());
+    return patches.footprint(theirs.hold(Counted.PHONES, source.subject.number()).shown());
   }
 
   /** A silent sender's phones may still stand, but nobody knows whether they have moved. */
@@ -332,12 +335,10 @@ final class Shortfall {
                 }
               });
     }
-    PatchSums sums = patches.sum(TileCounts.sum(tiles));
-    Layer away = patches.hold(Counted.AWAY, ALL_SOURCES, sums);
+    ExactSums sums = new ExactSums(patches, TileCounts.sum(tiles));
+    Layer away = sums.hold(Counted.AWAY, ALL_SOURCES);
     serve(
-        away.isEmpty() && 2 * sums.of(Patches.WHOLE) > (double) phones
-            ? EVERYWHERE
-            : clearGround(away, 0),
+        away.isEmpty() && 2 * sums.total() > (double) phones ? EVERYWHERE : clearGround(away, 0),
         State.SHORT);
   }
 
@@ -387,8 +388,7 @@ final class Shortfall {
 
   /** The phones that are out between two of their reports, if they are too many anywhere. */
   private Layer lapsed() {
-    PatchSums sums = patches.sum(counts.lapsed());
-    Layer lapsed = patches.hold(Counted.LAPSED, ALL_SOURCES, sums);
+    Layer lapsed = new ExactSums(patches, counts.lapsed()).hold(Counted.LAPSED, ALL_SOURCES);
     if (lapsed.isEmpty() && wereLapsing.isEmpty()) {
       return lapsed;
     }
@@ -397,21 +397,20 @@ final class Shortfall {
         key -> Completeness.tooManyLapsed(lapsed.noisy(key), others.applyAsDouble(key));
     Set<PatchId> shown = Set.copyOf(lapsed.shown().those(tooMany));
     // A number near the holdback would show only now and then, so a town's is followed below that.
-    Set<PatchId> towns =
-        IntStream.of(counts.lapsed().tiles())
-            .filter(tile -> tile != TileCounts.NO_TILE)
-            .mapToObj(patches::tile)
-            .filter(key -> noise.mayShow(sums.of(key)))
+    List<PatchId> peopled =
+        Stream.of(grounds.held(), lapsed)
+            .flatMap(each -> each.shown().at(Patches.PatchLevel.TILE).stream())
             .filter(key -> wereLapsing.contains(patches.ground(key)) || key.within(shown))
-            .filter(key -> lapsed.noisy(key) >= noise.floor() / 2 && tooMany.test(key))
-            .collect(Collectors.toSet());
-    Set<PatchId> found = Sets.union(shown, towns);
+            .distinct()
+            .toList();
+    lapsed.draw(peopled);
+    List<PatchId> towns =
+        peopled.stream().filter(key -> lapsed.faint(key) > 0 && tooMany.test(key)).toList();
+    Set<PatchId> found = Sets.union(shown, Set.copyOf(towns));
     if (found.isEmpty()) {
       return noLayer();
     }
-    serve(
-        towns.stream().filter(key -> !key.within(shown)).collect(Collectors.toSet()),
-        State.UNKNOWN);
+    lapsed.show(towns.stream().filter(key -> !key.within(shown)).toList());
     towns.stream()
         .sorted(Comparator.<PatchId>comparingDouble(lapsed::noisy).thenComparingInt(PatchId::id))
         .limit(MOST_LAPSING)

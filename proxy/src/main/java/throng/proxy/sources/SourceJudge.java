@@ -58,6 +58,7 @@ final class SourceJudge {
   private final Fall.@Nullable Usual usual;
   private final List<Failure> failures = new ArrayList<>();
   private @Nullable Rhythm rhythm;
+  private @Nullable Set<PatchId> area;
   private @Nullable SourceRule held;
   private long heldThrough;
 
@@ -382,8 +383,20 @@ final class SourceJudge {
 
   /** Where its unknown phones may be. */
   Set<PatchId> area(Patches patches) {
-    String area = subject.limits().area();
-    return area == null ? Shortfall.EVERYWHERE : DeclaredArea.footprint(area, patches);
+    if (area == null) {
+      String outline = subject.limits().area();
+      area = outline == null ? Shortfall.EVERYWHERE : DeclaredArea.footprint(outline, patches);
+    }
+    return area;
+  }
+
+  /** A guess at where it lacks phones goes no further than its declared area. */
+  Set<PatchId> own(Set<PatchId> ground, Patches patches) {
+    Set<PatchId> declared = area(patches);
+    return Set.copyOf(
+        Sets.union(
+            Sets.filter(ground, key -> key.within(declared)),
+            Sets.filter(declared, key -> key.within(ground))));
   }
 
   /** At most one for each group of its senders. */

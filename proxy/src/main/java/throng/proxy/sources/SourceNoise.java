@@ -59,7 +59,9 @@ public final class SourceNoise {
     FIXLESS,
     EXCLUDED,
     MOVED,
-    LATE
+    LATE,
+    NAMELESS,
+    LEFT_OVER_OTHERS
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
@@ -168,5 +170,10 @@ public final class SourceNoise {
   /** About the least count that is shown. */
   double floor() {
     return floor;
+  }
+
+  /** The noise of an empty patch passes this about once in a thousand times. */
+  double faintFloor() {
+    return Math.max(k, floor / 2);
   }
 }

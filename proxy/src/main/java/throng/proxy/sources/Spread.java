@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.TileCounts;
 
 /** Measures how unevenly a tile's missing phones lie among its counted ones. */
 final class Spread {
@@ -24,14 +25,9 @@ final class Spread {
    */
   static double of(
       EpochFacts facts, Patches patches, SourceNoise noise, PatchId tile, double loss) {
-    long ground = patches.ground(tile);
-    double[] out =
-        noise.noisyPlots(
-            Counted.ABSENT,
-            ground,
-            PlotCounts.within(List.of(facts.counts().outByPlot()), tile.id()));
-    double[] counted =
-        noise.noisyPlots(Counted.PRESENT, ground, PlotCounts.within(facts.byPlot(), tile.id()));
+    List<TileCounts> outByPlot = List.of(facts.counts().outByPlot());
+    double[] out = ExactSums.plots(patches, noise, Counted.ABSENT, outByPlot, tile);
+    double[] counted = ExactSums.plots(patches, noise, Counted.PRESENT, facts.byPlot(), tile);
     // The tables keep no plots of the phones that have been missing for an hour.
     double halfDue = loss / 2 * facts.leastAdmitted() / Math.max(1, facts.admitted());
     // In a heavy loss each counted phone stands for many, and so does its noise.

@@ -18,10 +18,6 @@ final class Succession {
   /** With its tables lost, nothing but their number tells whether its phones are back. */
   private static final double MOST_LACKING_BLIND = 0.05;
 
-  // Shares of a tile's phones that a replaced sender may have left behind.
-  private static final double DENTED = 0.15;
-  private static final double EMPTIED = 0.5;
-
   /** Null until others take its phones. */
   final @Nullable Handover handover;
 
@@ -44,8 +40,8 @@ final class Succession {
   /** Its phones that nobody has taken, whether they still stand or not. */
   private final double left;
 
-  /** Those of them that are one town's trouble. {@link ShortTowns} can tell when that empties. */
-  private final double ofATown;
+  /** Those of them that are some towns' trouble, which {@link ShortTowns} awaits. */
+  private final double ofTowns;
 
   /** Takes the other running senders of its name. */
   Succession(Subject source, SenderJudge sender, List<SenderJudge> others, Grounds grounds) {
@@ -63,15 +59,14 @@ final class Succession {
     toALosingOne =
         others.stream().anyMatch(each -> each.word.rhythm.throughMillis() == Doubts.NEVER);
     Handover open = sender.replaced() ? sender.handover : opened(others);
-    double ofATile = blind || open == null ? 0 : grounds.mostLeft(source.before().name());
-    emptied = ofATile > EMPTIED;
+    emptied = !blind && open != null && grounds.emptied(source.before().name());
     double out = Math.max(left, (double) source.count().missing());
     double evenly = out / Math.max(1, out + (double) SourceJudge.sum(others, SenderCount::phones));
-    ofATown =
-        ofATile == 0 || emptied || longCarry
+    ofTowns =
+        blind || open == null || longCarry
             ? 0
-            : grounds.leftInATown(source.before().name(), 2 * evenly);
-    handover = open == null ? null : judged(open, ofATile);
+            : grounds.leftInTowns(source.before().name(), 2 * evenly);
+    handover = open == null ? null : judged(open);
   }
 
   /** Whether it has just closed for a later run, and none of its phones may have been due since. */
@@ -118,8 +113,7 @@ final class Succession {
     return false;
   }
 
-  /** Takes the greatest share of a tile's phones that it has left behind. */
-  private Handover judged(Handover open, double ofATile) {
+  private Handover judged(Handover open) {
     boolean whole = open.whole();
     double slack = slack(open);
     // A slow handover would excuse any loss. Those heard lately show one as soon as it has begun.
@@ -136,16 +130,13 @@ final class Succession {
     long heldUntil = open.replacedMillis() + hold(open);
     boolean due =
         open.replacedMillis() > 0 && end > Math.max(heldUntil, sender.word.rhythm.doubtMillis());
-    boolean brief = isBrief(open);
-    // Growth elsewhere does not make up for much of one town.
-    double fewer =
-        brief && !longCarry && ofATile > DENTED ? left : lacking() * (double) peak.ofSource();
     boolean lacks =
-        Math.min(left - ofATown - sender.switchedOff, fewer) > slack * (double) peak.phones();
+        Math.min(left - ofTowns - sender.switchedOff, lacking() * (double) peak.ofSource())
+            > slack * (double) peak.phones();
     boolean givenUp =
         sender.closed
             && end > open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS;
-    boolean forgotten = due && (!lacks || givenUp) && !(emptied && brief);
+    boolean forgotten = due && (!lacks || givenUp) && !(longCarry && emptied && isBrief(open));
     return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten ? end : 0);
   }
 

@@ -30,9 +30,10 @@ class PatchesTest {
     PatchSums exact = patches.empty();
     exact.addUpwards(town, missing);
     // The tile's own count corrects the guess, so it is made the same, to the nearest group.
-    double noise = patches.hold(Counted.ABSENT, Shortfall.ALL_SOURCES, exact).noisy(town) - missing;
+    double noise =
+        new Layer(patches, Counted.ABSENT, Shortfall.ALL_SOURCES, exact).noisy(town) - missing;
     exact.addUpwards(town, Parameters.DEFAULT_K * Math.rint(-noise / Parameters.DEFAULT_K));
-    Layer loss = patches.hold(Counted.ABSENT, Shortfall.ALL_SOURCES, exact);
+    Layer loss = new Layer(patches, Counted.ABSENT, Shortfall.ALL_SOURCES, exact);
     town.parent().andAbove().forEach(key -> loss.shown().put(key, missing));
     loss.shown().remove(town);
 

@@ -316,9 +316,6 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-94: a venue of over four tiles stays false when it has emptied",
-      withExceptions = AssertionError.class)
   void norAFairThatFillsSixTiles() {
     use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.3, 45.01), Long.MAX_VALUE));
     west = town(Town.WEST, 8000, runOf("city"));
@@ -361,9 +358,6 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-94: a town of which over half switch off in a deploy stays false",
-      withExceptions = AssertionError.class)
   void norOneOfWhichMostDoAsItsRunCloses() {
     startWithASmallEast(runOf("city"));
     close(west);
