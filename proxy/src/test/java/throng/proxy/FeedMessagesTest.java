@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -17,7 +18,9 @@ import throng.client.wire.FeedProtocol;
 import throng.client.wire.Label.Kind;
 import throng.client.wire.Origin;
 import throng.client.wire.Rows;
+import throng.ledger.Ledger;
 import throng.model.Bounds;
+import throng.model.Source;
 import throng.net.rpc.Codec;
 import throng.net.rpc.Network;
 import throng.proxy.wire.ProxyProtocol;
@@ -113,6 +116,15 @@ class FeedMessagesTest {
     runSendingThroughAllParts(reader, 8);
 
     assertThat(largestProgress).isLessThan(onTime + 1000).isLessThan(40 * Origin.MAX_PARTS);
+  }
+
+  @Test
+  @ExpectedToFail("core-64: each decision holds every busy part, so the most sources don't fit one")
+  void theMostSourcesOfTheMostBusyPartsFitADecision() {
+    runSendingThroughAllParts(readerOfAllParts(), 8);
+
+    assertThat((long) Source.MAX_SOURCES * cluster.ledger.longestEntry())
+        .isLessThan(Ledger.MAX_ENTRY_BYTES);
   }
 
   private Feed readerOfAllParts() {

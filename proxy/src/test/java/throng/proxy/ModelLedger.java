@@ -162,6 +162,10 @@ public final class ModelLedger {
     timesOut = false;
   }
 
+  public int longestEntry() {
+    return log.stream().mapToInt(entry -> entry.length).max().orElse(0);
+  }
+
   public int size() {
     return log.size();
   }

@@ -14,8 +14,9 @@ import java.util.Optional;
  * other sender has switched off. While all is well, there are none.
  *
  * @param senders in order of their ids
+ * @param digest of all that changes a table, or 0 if there are none. Each shard's scan asks for it.
  */
-public record Doubts(@JsonValue List<Doubt> senders) {
+public record Doubts(@JsonValue List<Doubt> senders, long digest) {
   private static final Comparator<Doubt> BY_SENDER = Comparator.comparingInt(Doubt::sender);
 
   public static final Doubts NONE = new Doubts(List.of());
@@ -42,8 +43,8 @@ public record Doubts(@JsonValue List<Doubt> senders) {
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  public Doubts {
-    senders = senders.stream().sorted(BY_SENDER).toList();
+  public Doubts(List<Doubt> senders) {
+    this(senders.stream().sorted(BY_SENDER).toList(), digestOf(senders));
   }
 
   public Optional<Doubt> find(int sender) {
@@ -62,8 +63,7 @@ public record Doubts(@JsonValue List<Doubt> senders) {
         : find(sender).map(Doubt::throughMillis).orElse(Long.MAX_VALUE);
   }
 
-  /** Of all that changes a table. It is 0 if there are none. */
-  public long digest() {
+  private static long digestOf(List<Doubt> senders) {
     return senders.stream()
         .mapToLong(each -> murmurHash3(murmurHash3(each.sender + 1L) + each.throughMillis + 1))
         .sum();

@@ -1,8 +1,7 @@
 package throng.proxy.wire;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -65,32 +64,36 @@ public record SenderCount(
   }
 
   public static SenderCount sum(int sender, List<SenderCount> some) {
-    int steps = some.stream().mapToInt(each -> each.absentByStep.length).max().orElse(0);
-    return new SenderCount(
-        sender,
-        sum(some, SenderCount::phones),
-        sum(some, SenderCount::neverShed),
-        sum(some, SenderCount::lately),
-        sum(some, SenderCount::unplaced),
-        sum(some, SenderCount::excluded),
-        sum(some, SenderCount::missing),
-        sum(some, SenderCount::ranOut),
-        sum(some, SenderCount::marked),
-        sum(some, SenderCount::nowhere),
-        sum(some, SenderCount::lapsed),
-        sum(some, SenderCount::reporting),
-        sum(some, SenderCount::newcomers),
-        sum(some, SenderCount::gained),
-        sum(some, SenderCount::departed),
-        sum(some, SenderCount::seldom),
-        sum(some, SenderCount::returned),
-        sum(some, SenderCount::lateEpochs),
-        IntStream.range(0, steps)
-            .mapToLong(step -> sum(some, each -> each.absentEpochs(step)))
-            .toArray());
+    SenderCount sum =
+        new SenderCount(sender, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, new long[0]);
+    for (SenderCount each : some) {
+      sum = sum.plus(each);
+    }
+    return sum;
   }
 
-  private static long sum(List<SenderCount> some, ToLongFunction<SenderCount> number) {
-    return some.stream().mapToLong(number).sum();
+  private SenderCount plus(SenderCount other) {
+    long[] absent = new long[Math.max(absentByStep.length, other.absentByStep.length)];
+    Arrays.setAll(absent, step -> absentEpochs(step) + other.absentEpochs(step));
+    return new SenderCount(
+        sender,
+        phones + other.phones,
+        neverShed + other.neverShed,
+        lately + other.lately,
+        unplaced + other.unplaced,
+        excluded + other.excluded,
+        missing + other.missing,
+        ranOut + other.ranOut,
+        marked + other.marked,
+        nowhere + other.nowhere,
+        lapsed + other.lapsed,
+        reporting + other.reporting,
+        newcomers + other.newcomers,
+        gained + other.gained,
+        departed + other.departed,
+        seldom + other.seldom,
+        returned + other.returned,
+        lateEpochs + other.lateEpochs,
+        absent);
   }
 }
