@@ -128,7 +128,7 @@ public record AccountPage(long epoch, long revision, byte[] bytes) {
               | (times == null ? 0 : TIMES)
               | (reread == null ? 0 : REREAD);
       for (int each = 0; each < COUNTS; each++) {
-        bits |= counts[each] == 0 ? 0 : 1 << FIRST_COUNT + each;
+        bits |= counts[each] == 0 ? 0 : 1 << (FIRST_COUNT + each);
       }
       bytes.unsigned(bits);
       for (long count : counts) {
@@ -168,10 +168,10 @@ public record AccountPage(long epoch, long revision, byte[] bytes) {
     }
 
     Account read(long epoch, int part) {
-      int bits = bytes.upTo((1 << FIRST_COUNT + COUNTS) - 1);
+      int bits = bytes.upTo((1 << (FIRST_COUNT + COUNTS)) - 1);
       long[] counts = new long[COUNTS];
       for (int each = 0; each < COUNTS; each++) {
-        counts[each] = (bits & 1 << FIRST_COUNT + each) == 0 ? 0 : bytes.unsigned();
+        counts[each] = (bits & (1 << (FIRST_COUNT + each))) == 0 ? 0 : bytes.unsigned();
       }
       Span arrivals = (bits & ARRIVALS) == 0 ? null : span();
       List<Span> stretches = new ArrayList<>();
