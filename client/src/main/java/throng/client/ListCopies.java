@@ -14,6 +14,7 @@ import throng.client.wire.OptOutProtocol.PageRequest;
 import throng.model.Node;
 import throng.net.loop.Loop;
 import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
 
 /**
  * Copies of the proxies' opt-out lists. Each proxy reads a file of its own, and a phone is left out
@@ -29,6 +30,7 @@ public final class ListCopies {
 
   private final Loop loop;
   private final Network network;
+  private final RpcMethod<PageRequest, Page> method;
   private final Runnable onFetched;
   private final Map<String, Copy> copies = new TreeMap<>();
   private Optional<PhoneSet> own = Optional.empty();
@@ -60,7 +62,9 @@ public final class ListCopies {
     }
   }
 
-  public ListCopies(Loop loop, Network network, Runnable onFetched) {
+  public ListCopies(
+      Loop loop, Network network, RpcMethod<PageRequest, Page> method, Runnable onFetched) {
+    this.method = method;
     this.loop = loop;
     this.network = network;
     this.onFetched = onFetched;
@@ -88,7 +92,7 @@ public final class ListCopies {
     for (Copy copy : copies.values()) {
       if (copy.version == OptOutProtocol.NO_LIST) {
         copy.phones = null;
-      } else if (copy.isBehind()) {
+      } else {
         Stream.concat(own.stream(), inHand())
             .filter(phones -> phones.digest() == copy.version)
             .findFirst()
@@ -156,7 +160,7 @@ public final class ListCopies {
   }
 
   /** Why the last fetch failed; empty if none has since the lists were last whole. */
-  String failure() {
+  public String failure() {
     return failure;
   }
 
@@ -184,8 +188,7 @@ public final class ListCopies {
 
     void next() {
       loop.when(
-          network.call(
-              copy.proxy, OptOutProtocol.PAGE, new PageRequest(version, have), CALL_MILLIS),
+          network.call(copy.proxy, method, new PageRequest(version, have), CALL_MILLIS),
           this::take,
           this::fail);
     }

@@ -47,7 +47,7 @@ final class OptOutFollower {
     this.ids = ids;
     this.fetches = fetches;
     this.loop = loop;
-    copies = new ListCopies(loop, network, this::review);
+    copies = new ListCopies(loop, network, OptOutProtocol.PAGE, this::review);
   }
 
   /** Completes once the feed has the list, or has heard that there is none. */

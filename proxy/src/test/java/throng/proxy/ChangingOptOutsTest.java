@@ -98,6 +98,25 @@ class ChangingOptOutsTest {
     assertThat(copiesOfAListedPhoneAfterWaking(proxy, connected())).isZero();
   }
 
+  @Test
+  void aProxyThatMissesAChangeOfTheListsPathStopsNoOther() throws IOException {
+    choose(file);
+    SimMachine<ProxyService> behind = follower();
+    cluster.ledger.cutOff().add(behind.name());
+    Path longer = file.resolveSibling("longer.txt");
+    listSome(longer);
+    choose(longer, 3);
+    cluster.proxies.stream().filter(each -> !each.equals(behind)).forEach(SimMachine::restart);
+    cluster.world.runFor(10_000);
+
+    Feed feed = connected();
+    List<Sent> sent = cluster.sendCrowd(feed, TOWN, cluster.world.nowMillis());
+    cluster.finish(feed);
+
+    assertThat(sent.subList(0, LISTED)).allMatch(each -> each.verdict == Verdict.EXCLUDED);
+    assertThat(sent.subList(LISTED, TOWN)).allMatch(each -> each.verdict == Verdict.COUNTED);
+  }
+
   /** With no carry, a report that misses its epoch is lost. */
   @ParameterizedTest
   @ValueSource(longs = {0, 180_000})
@@ -223,13 +242,17 @@ class ChangingOptOutsTest {
   }
 
   private void choose(Path list) {
+    choose(list, 2);
+  }
+
+  private void choose(Path list, long version) {
     cluster.propose(
         cluster
             .world
             .catalog()
             .with(CatalogPart.IDS, IdKind.parse("text"))
             .with(CatalogPart.JSON_OPT_OUT, list.toString())
-            .withVersion(2));
+            .withVersion(version));
     cluster.world.runFor(5000);
   }
 }

@@ -25,6 +25,10 @@ public final class OptOutProtocol {
   public static final RpcMethod<PageRequest, Page> PAGE =
       RpcMethod.of(160, "opt-outs", PageRequest.class, Page.class, Role.FEED, Role.PROXY);
 
+  /** The same, which a proxy answers even while it is closed to feeds. */
+  public static final RpcMethod<PageRequest, Page> PEERS_PAGE =
+      RpcMethod.of(161, "peers-opt-outs", PageRequest.class, Page.class, Role.PROXY);
+
   /**
    * As {@link FeedProtocol#SUBMIT}, for a feed that sends a refused parcel again without its listed
    * phones. Proxies take it from cluster version 8.

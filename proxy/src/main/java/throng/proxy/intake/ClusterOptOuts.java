@@ -53,9 +53,6 @@ public final class ClusterOptOuts {
   /** For so long, the status names a source that sent a listed phone. */
   private static final long BLAME_MILLIS = 60_000;
 
-  private static final String NO_ROOM =
-      "another proxy's opt-out list is too long for its heap; give it 1 GB for each ten million phones";
-
   private final Loop loop;
   private final Parameters parameters;
   private final Supplier<Catalog> catalog;
@@ -88,6 +85,7 @@ public final class ClusterOptOuts {
     settled = new SettledLists(loop);
     this.sourceNames = sourceNames;
     context.router().answer(OptOutProtocol.PAGE, this::page);
+    context.router().answer(OptOutProtocol.PEERS_PAGE, this::page);
   }
 
   public IdKind kind() {
@@ -215,7 +213,7 @@ public final class ClusterOptOuts {
   public Optional<String> problem() {
     follow();
     return list.flatMap(OptOutList::problem)
-        .or(() -> Optional.of(NO_ROOM).filter(why -> others.noRoom()))
+        .or(others::problem)
         .map(why -> "takes no %s, since %s".formatted(screens() ? "reports" : "JSON", why))
         .or(
             () ->

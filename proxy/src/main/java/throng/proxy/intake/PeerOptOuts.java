@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import throng.client.ListCopies;
 import throng.client.PhoneSet;
+import throng.client.wire.OptOutProtocol;
 import throng.model.Node;
 import throng.model.Quorum;
 import throng.net.loop.Loop;
@@ -35,7 +36,7 @@ final class PeerOptOuts {
   PeerOptOuts(NodeContext context, PeerClient peers) {
     this.peers = peers;
     loop = context.loop();
-    copies = new ListCopies(loop, context.network(), () -> {});
+    copies = new ListCopies(loop, context.network(), OptOutProtocol.PEERS_PAGE, () -> {});
     stalls = new StallDetector(loop, STALL_MILLIS);
     wokeAt = loop.elapsedMillis();
   }
@@ -70,8 +71,15 @@ final class PeerOptOuts {
     return caughtUp && !copies.noRoom() ? Optional.of(copies.lists()) : Optional.empty();
   }
 
-  boolean noRoom() {
-    return copies.noRoom();
+  /** Why there are no {@link #lists}, if that may last. */
+  Optional<String> problem() {
+    if (copies.noRoom()) {
+      return Optional.of(
+          "another proxy's opt-out list is too long for its heap; give it 1 GB for each ten million phones");
+    }
+    return caughtUp || copies.failure().isEmpty()
+        ? Optional.empty()
+        : Optional.of("another proxy's opt-out list can't be fetched: " + copies.failure());
   }
 
   /** One of them would know of a list that was chosen meanwhile. */
