@@ -98,7 +98,8 @@ byte of its answer is sent, for its body, the reports that are parsed from it, t
 |---|---|---|
 | Questions being worked out | A quarter, and half of that for one key | They wait their turn |
 | The areas of requests under way, by the vertices that they really have | A 16th, and a quarter of that for one key | That key's next body waits to be read |
-| Repeated answers; named places' areas | An eighth; a 16th | The least recently used is dropped |
+| What questions hold between their steps, such as a board's items | A quarter, and half of that for one key | They wait their turn, for 15 s at most |
+| Those three, its places and all its caches together | [Five eighths](bug-core-66-boards-end-a-gateway.md) | The largest cache drops what it used longest ago. A question that would not fit even with no cache gets 503. |
 | Audit lines that wait to be written | A 32nd, up to 32 MiB, shared among keys | Lines are dropped, and counted |
 
 ## Messages, connections and shares in release 0.7.0
@@ -108,8 +109,8 @@ byte of its answer is sent, for its body, the reports that are parsed from it, t
 Past these limits, a call fails or its connection is closed:
 
 - A message may be 64 MiB between proxies, 4 MiB from a feed, and otherwise 16 MiB. A role that may call nothing on a node may send 16 KiB.
-- Storage's reply to a proxy may be 1 KiB, or 4 MiB for a block, 5 for a sheet of places, or 6.5 MiB for its newest manifest and catalog.
-- The *catalog*, which lists nodes, places, keys and settings, may have 4 MiB. Most places are in [sheets](../docs/developers/formats.md) that it only names. Beyond that it has room for its audit trail, 256 KiB of other changes, and as much again of revocations.
+- Storage's reply to a proxy may be 1 KiB, or 4 MiB for a block, 5 for a sheet of places, or 13 MiB for its newest manifest and catalog.
+- The *catalog*, which lists nodes, places, keys and settings, has [three accounts](bug-core-67-the-catalog-fills-for-good.md), of 4, 4 and 1 MiB. Most places are in [sheets](../docs/developers/formats.md) that it only names. Beyond that it has room for its audit trail, 256 KiB of other changes, and as much again of revocations.
 - A connection may have 4,096 unanswered calls, and twice its longest message waiting each way. It closes after 60 to 90 s without calls.
 - A node takes 1,024 connections for each role, and 512 handshakes at once, of 20 s each.
 

@@ -146,7 +146,7 @@ If too few servers are left, start a dead one again under its name, with an empt
 
 The servers repair these faults by themselves.
 
-- **A server lacks manifests or blocks.** It fetches them from the others, as whole segments where it can. It checks every block's digest, unless a second server holds the very same segment. Even a deleted folder is refilled with no restart.
+- **A server lacks manifests or blocks.** It fetches them from the others, as whole segments where it can. It checks every block's digest. Even a deleted folder is refilled with no restart.
 - **A server is silent, or can't write, for 21 s.** It is *absent*, and the next in rank copies its share. If half or more seem absent, none is treated so.
 - **A server returns, is added or is draining.** The new keepers fetch their share. A spare copy is dropped only once its span is finished,
   and three keepers have read theirs back from disk.

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.PartnerKey;
@@ -47,6 +48,18 @@ class KeysTest {
 
   private GatewayCluster.Reply count(String key, String body) {
     return cluster.world.await(send(key, body));
+  }
+
+  @Test
+  @ExpectedToFail("core-72: a key that is over its limit is refused as fast as it can ask")
+  void oneConnectionOverItsLimitCannotKeepTheLoopRefusing() {
+    setKeys(key("flood", 10, 1e9));
+    long end = cluster.world.nowMillis() + 1000;
+    int refused = 0;
+    while (refused < 1000 && cluster.world.nowMillis() < end) {
+      refused += count("flood", LIGHT).status() == 429 ? 1 : 0;
+    }
+    assertThat(refused).isLessThan(1000);
   }
 
   @Test

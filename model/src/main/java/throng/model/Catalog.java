@@ -131,7 +131,7 @@ public record Catalog(
 
   /** Compares two catalogs so that an outline is the same as its digest. */
   private boolean byDigests(Catalog other, BiPredicate<Catalog, Catalog> test) {
-    return hasDroppedOutlines() || other.hasDroppedOutlines()
+    return (hasDroppedOutlines() || other.hasDroppedOutlines())
         ? test.test(withoutOutlines(), other.withoutOutlines())
         : test.test(this, other);
   }
