@@ -150,14 +150,31 @@ final class Analogues {
   }
 
   /** If the moment has more people than they had, how far they soon rose beyond it, in roots. */
-  double riseLeftIfAhead() {
+  double riseLeftIfAhead(double reach) {
     double lead = moment.level() - medians.of(levels, found);
-    return lead > 0 ? Math.max(0, orZero(medians.of(scratch, changes(Vectors.FAR))) - lead) : 0;
+    if (!(lead > 0)) {
+      return 0;
+    }
+    int known = changesBy((int) Math.ceil(Math.min(Vectors.FAR, reach)));
+    return Math.max(0, orZero(medians.of(scratch, known)) - lead);
   }
 
-  /** For so many slots ahead. */
+  /** The most slots ahead that any of them has a count for, up to an hour. */
+  double reach() {
+    for (int slots = Experience.HORIZONS; slots > 0; slots--) {
+      if (changes(slots) > 0) {
+        return slots;
+      }
+      if (changesBy(slots) > 0) {
+        return slots - (moment.position() - Math.floor(moment.position()));
+      }
+    }
+    return 0;
+  }
+
+  /** For so many slots ahead, or for the last mark before then if the rows end there. */
   Outlook outlook(int slots) {
-    int known = changes(slots);
+    int known = changesBy(slots);
     double median = medians.of(scratch, known);
     double disagreement = 0;
     double greatest = Double.NEGATIVE_INFINITY;
@@ -196,6 +213,19 @@ final class Analogues {
     int known = 0;
     for (int i = 0; i < found; i++) {
       scratch[known] = nearest.root(i, slots) - levels[i];
+      known += Double.isNaN(scratch[known]) ? 0 : 1;
+    }
+    return known;
+  }
+
+  /** The same, but up to the last mark before then if none reaches so far. */
+  private int changesBy(int slots) {
+    int known = changes(slots);
+    if (known > 0) {
+      return known;
+    }
+    for (int i = 0; i < found; i++) {
+      scratch[known] = nearest.rootIn(others.days, i, slots) - levels[i];
       known += Double.isNaN(scratch[known]) ? 0 : 1;
     }
     return known;

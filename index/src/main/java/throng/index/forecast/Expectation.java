@@ -9,11 +9,14 @@ import throng.index.counts.Approximation;
  */
 final class Expectation {
   private final IntFunction<Approximation> bySlots;
+  private final double reach;
   private final double familiarity;
   private final double ifEarly;
   private final @Nullable Approximation[] known = new Approximation[Experience.HORIZONS + 1];
 
-  Expectation(IntFunction<Approximation> bySlots, double familiarity, double ifEarly) {
+  Expectation(
+      IntFunction<Approximation> bySlots, double reach, double familiarity, double ifEarly) {
+    this.reach = reach;
     this.ifEarly = ifEarly;
     this.bySlots = bySlots;
     this.familiarity = familiarity;
@@ -30,29 +33,41 @@ final class Expectation {
     return ifEarly;
   }
 
-  /**
-   * Past the last horizon that an analogue reaches, the change ends and its range goes on growing.
-   */
-  Approximation after(double slots) {
-    double within = Math.min(Experience.HORIZONS, slots);
-    Approximation first = after((int) Math.floor(within));
-    Approximation second = after((int) Math.ceil(within));
-    double share = within - Math.floor(within);
-    // Errors that add up like chance grow by the root of the time.
-    double ofRange = within < 1 ? Math.sqrt(share) : share;
-    return new Approximation(
-        Rows.between(first.value(), second.value(), share),
-        Rows.between(first.below(), second.below(), ofRange),
-        Rows.between(first.above(), second.above(), ofRange));
+  /** For so many slots ahead, earlier days have counts. */
+  double reach() {
+    return reach;
   }
 
+  /** Past its {@link #reach} the change ends, and its range goes on growing. */
+  Approximation after(double slots) {
+    double within = Math.min(reach, slots);
+    int earlier = (int) Math.floor(within);
+    while (Double.isNaN(after(earlier).below())) {
+      earlier--;
+    }
+    int later = (int) Math.ceil(within);
+    while (Double.isNaN(after(later).below())) {
+      later++;
+    }
+    Approximation first = after(earlier);
+    Approximation second = after(later);
+    double share = later == earlier ? 0 : (within - earlier) / (Math.min(reach, later) - earlier);
+    // Errors that add up like chance grow by the root of the time.
+    double ofRange = earlier == 0 ? Math.sqrt(share) : share;
+    Approximation change =
+        new Approximation(
+            Rows.between(first.value(), second.value(), share),
+            Rows.between(first.below(), second.below(), ofRange),
+            Rows.between(first.above(), second.above(), ofRange));
+    double unguided = Math.min(Experience.HORIZONS, slots) - within;
+    return unguided > 0 ? change.blurred(Math.sqrt(unguided)) : change;
+  }
+
+  /** Its range is NaN in a hole of the earlier days. */
   private Approximation after(int slots) {
     Approximation change = known[slots];
     if (change == null) {
       change = bySlots.apply(slots);
-      if (Double.isNaN(change.below())) {
-        change = after(slots - 1).blurred(1);
-      }
       known[slots] = change;
     }
     return change;

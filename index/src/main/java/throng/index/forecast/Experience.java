@@ -282,9 +282,11 @@ public final class Experience {
     double position = (double) (unixMillis - firstMillis) / Epochs.SLOT_MILLIS;
     Analogues analogues = new Analogues(others, new Moment(position, level, in5, in15, in60));
     double tolerance = Math.max(USUAL * near.usualMismatch(), CHANCE + SHARE * level);
-    double rise = analogues.riseLeftIfAhead();
+    double reach = analogues.reach();
+    double rise = analogues.riseLeftIfAhead(reach);
     return new Expectation(
         slots -> regression(slots).apply(analogues.outlook(slots)),
+        reach,
         analogues.likeness(tolerance),
         analogues.likeness(tolerance + rise * Course.belief(rise, CROWD)));
   }

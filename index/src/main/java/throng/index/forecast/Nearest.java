@@ -69,8 +69,13 @@ final class Nearest {
 
   /** The root of one of them, so many slots after it. */
   float root(int which, int slots) {
+    return rootIn(days, which, slots);
+  }
+
+  /** The same in other rows of the same days. */
+  float rootIn(Days rows, int which, int slots) {
     int low = (int) keys[which];
-    return days.root(slot + offset(low >> Short.SIZE) + slots, (char) low);
+    return rows.root(slot + offset(low >> Short.SIZE) + slots, (char) low);
   }
 
   /** The turns go 0, -1, 1, -2, 2 and so on. */

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,68 @@ class ForecastTest {
                                 : filling.applyAsDouble(at < -DAY / 2 ? at + DAY : at))
                 .value())
         .isGreaterThan(700);
+  }
+
+  /** Yesterday's crowd left alike, but its counts end so many epochs after this time of day. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60})
+  void aCrowdGoesOnLeavingWhereItsEarlierDayHasNoCounts(int end) {
+    LongToDoubleFunction leaving = at -> Math.min(9000, Math.max(0, 5000 - 40 * at));
+    LongToDoubleFunction people =
+        at ->
+            at < -DAY - 720 || (at > -DAY + end && at < -720)
+                ? Double.NaN
+                : leaving.applyAsDouble(at < -DAY / 2 ? at + DAY : at);
+
+    for (int newest : new int[] {0, 1, 15, 29}) {
+      Forecast forecast = forecast(newest, people, at -> 0);
+      for (int at = newest + 30; at <= newest + 90; at += 30) {
+        Approximation later = forecast.estimate(NEWEST + at);
+        assertThat(leaving.applyAsDouble(at))
+            .as("at %d, from %d", at, newest)
+            .isBetween(later.low(), later.high())
+            .isCloseTo(later.value(), within(700.0));
+      }
+    }
+  }
+
+  /** Only yesterday shows the crowd that is to come. Its counts end ten minutes after noon. */
+  @Test
+  void anEarlierDaysLastCountServesUntilItsTime() {
+    LongToDoubleFunction filling = at -> at > 45 ? 3000 : Math.abs(at) < 15 ? 300 : 1000;
+    LongToDoubleFunction people =
+        at ->
+            at < -DAY - 720 || (at < -720 && (at > -DAY + 60 || at % 30 != 0))
+                ? Double.NaN
+                : filling.applyAsDouble(at < -DAY / 2 ? at + DAY : at);
+
+    assertThat(forecast(1, people, at -> 0).estimate(NEWEST + 60).value())
+        .isCloseTo(3000, withinPercentage(10));
+  }
+
+  /**
+   * After yesterday's match it was blank now, and had 570 when its counts ended, ten minutes later.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {46, 110, 140})
+  void aBlankThatFlickersDoesNotLoseTheCrowdToCome(int now) {
+    LongToDoubleFunction filling = at -> Math.max(46, 46 + at * 524 / 60.0);
+    LongToDoubleFunction people =
+        at ->
+            at == 1
+                ? now
+                : at < -DAY - 720 || (at < -720 && (at > -DAY + 60 || at % 30 != 0))
+                    ? Double.NaN
+                    : filling.applyAsDouble(at < -DAY / 2 ? at + DAY : at);
+
+    List<Event> matches =
+        LongStream.of(NEWEST - DAY, NEWEST)
+            .mapToObj(noon -> new Event(EPOCHS.start(noon - 720), EPOCHS.start(noon - 60)))
+            .toList();
+    Precedents match = Precedents.events(EPOCHS.start(NEWEST), matches).orElseThrow();
+
+    assertThat(forecast(1, match, people, at -> 0).estimate(NEWEST + 60).value())
+        .isGreaterThan(500);
   }
 
   @Test
@@ -320,19 +383,29 @@ class ForecastTest {
   }
 
   private static Forecast forecast(LongToDoubleFunction people, LongToDoubleFunction straight) {
-    double now = people.applyAsDouble(0);
+    return forecast(0, people, straight);
+  }
+
+  private static Forecast forecast(
+      int newest, LongToDoubleFunction people, LongToDoubleFunction straight) {
+    Precedents days = Precedents.days(EPOCHS.start(NEWEST), ZoneOffset.UTC, Precedents.ALL_DAYS);
+    return forecast(newest, days, people, straight);
+  }
+
+  private static Forecast forecast(
+      int newest, Precedents days, LongToDoubleFunction people, LongToDoubleFunction straight) {
+    double now = people.applyAsDouble(newest);
     LongToDoubleFunction stored =
         epoch -> {
-          Preconditions.checkArgument(epoch < NEWEST, "only the past is read");
+          Preconditions.checkArgument(epoch < NEWEST + newest, "only the past is read");
           return people.applyAsDouble(epoch - NEWEST);
         };
-    Precedents days = Precedents.days(EPOCHS.start(NEWEST), ZoneOffset.UTC, Precedents.ALL_DAYS);
     return new Forecast(
-        new Today(EPOCHS, NEWEST, Approximation.normal(now, 20), stored),
+        new Today(EPOCHS, NEWEST + newest, Approximation.normal(now, 20), stored),
         Experience.learn(EPOCHS, EPOCHS.start(NEWEST), days, stored, 115),
         new Vectors(
             EPOCHS,
-            NEWEST,
+            NEWEST + newest,
             now,
             epoch -> straight.applyAsDouble(epoch - NEWEST),
             Vectors.Counted.BY_CELLS),
