@@ -3,6 +3,7 @@
 **Found by** a tester, which is a model, on release 0.7.0. The developers, also models, had noted the same of zonings.
 
 **How it showed.** After 27 keys with a town's outline were made and revoked, `exclusion add`, `key create`, `place add` and `set retention` all failed, and no command made room. 2,083 exclusions did the same, and so would four detailed zonings. `status` said "All is well".
+A second tester found that each change of one flow place stored all of them again: with 99,900, the seventh was refused.
 
 **Cause.** Everything shared 4 MiB, and nothing ever left. [The reserves](bug-ops-57-a-full-catalog-refuses-revocations.md) were open to keys too.
 
@@ -10,6 +11,7 @@
 
 - A revoked key keeps its name, hash and origins. `upgrade finish` takes the scope from those that were revoked before, and fits in any catalog. A proxy refuses a change that makes a revoked key good again, since it would have no scope.
 - There are three accounts (`CatalogRoom`): 4 MiB for exclusions, 1 MiB for nodes, revocations and settings, and 4 MiB for places, keys and zones. Each has the two reserves.
+- A change of flow places lists only the runs of ids that differ. A whole list of 0.7.0 can be dropped as an outline can, once it has expired or if another of the same slot replaced it.
 - New places go into a sheet when the catalog has no room for them.
 - When a change is short of room, the command first [drops the outlines that no kept epoch needs](dropping-old-outlines.md).
 - A refusal names its account and the remedy, and `status` notes an account that is nine tenths full.

@@ -16,5 +16,7 @@
 
 **Test.** `SumQueueTest`.
 
+**Measured.** With the tester's script, on four cores that other runs shared, the small counts got 37 answers of 37. The twelve large questions still all got 503 after 34 s: together they are more than such servers can do in their time, and none is let finish first.
+
 
 **Cost.** A large sum is handed to a worker once for each piece. A call that another server has already answered is still worked on until its time is up. Heat maps' tiles and predictions have queues of their own, which are still first come, first served.

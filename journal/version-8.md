@@ -6,6 +6,7 @@ No envelope changes its version. Nothing here is written or sent before `upgrade
 
 - To the catalog, `lostSheets`: the [sheets of places that were given up](bug-core-69-a-lost-sheet-stops-counting.md).
 - To the catalog, `outlinesFrom`, `raisedTo8`, and `dropped` in an exclusion, a change to flows and a scale. A manifest's stamp goes by [the digests of those outlines](dropping-old-outlines.md).
+- To a change to flows, `toggled`, the flow places that differ, and `droppedPlaces`.
 - A revoked key has no scope but its origins.
 - To the audit trail, at any version, a line that gives [the first time of a kind of id that is handed on](bug-leak-45-a-restore-loses-the-kind-of-id.md).
 - To a backup, at any version, the folder `places-copy/`.

@@ -102,14 +102,19 @@ public record Catalog(
     return with(CatalogPart.AUDIT, List.of());
   }
 
-  /** With a digest in place of each outline of an exclusion, a zoning or a scale. */
+  /**
+   * With a digest in place of each outline of an exclusion, a zoning or a scale, and of each list
+   * of flow places.
+   */
   public Catalog withoutOutlines() {
     return with(
             CatalogPart.EXCLUSIONS,
             get(CatalogPart.EXCLUSIONS).stream().map(Exclusion::withoutOutline).toList())
         .with(
             CatalogPart.FLOWS,
-            get(CatalogPart.FLOWS).stream().map(FlowChange::withoutOutlines).toList())
+            get(CatalogPart.FLOWS).stream()
+                .map(change -> change.withoutZoning().withoutPlaces())
+                .toList())
         .with(
             CatalogPart.SCALES,
             get(CatalogPart.SCALES).stream().map(ScaleChange::withoutOutlines).toList());
@@ -118,7 +123,7 @@ public record Catalog(
   /** Whether any of those outlines is gone. */
   public boolean hasDroppedOutlines() {
     return get(CatalogPart.EXCLUSIONS).stream().anyMatch(each -> each.dropped() != null)
-        || get(CatalogPart.FLOWS).stream().anyMatch(each -> each.dropped() != null)
+        || get(CatalogPart.FLOWS).stream().anyMatch(each -> each.countDropped() > 0)
         || get(CatalogPart.SCALES).stream().anyMatch(each -> each.dropped() != null);
   }
 

@@ -2,6 +2,8 @@ package throng.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * one zoning, and one ration for each phone. Whatever is null stays as it was.
  *
  * @param places the ids of all flow places, rising
+ * @param toggled from cluster version 8, in place of those: the runs of ids that become flow places
+ *     or cease to be, each as its first and the one after its last
  * @param dropped from cluster version 8, the digest of a zoning that no kept day needs, and that is
  *     now null
+ * @param droppedPlaces the same for its places
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record FlowChange(
@@ -19,7 +24,9 @@ public record FlowChange(
     @Nullable Boolean on,
     @Nullable Zoning zoning,
     @Nullable List<Integer> places,
-    @Nullable Digest dropped) {
+    @Nullable List<Integer> toggled,
+    @Nullable Digest dropped,
+    @Nullable Digest droppedPlaces) {
   public static final int FIRST_VERSION = Build.VERSION_7;
 
   /** While flows are on, every other holdback is so many times as large, to make up for them. */
@@ -32,6 +39,7 @@ public record FlowChange(
 
   public FlowChange {
     places = places == null ? null : List.copyOf(places);
+    toggled = toggled == null ? null : List.copyOf(toggled);
   }
 
   public FlowChange(
@@ -39,17 +47,38 @@ public record FlowChange(
       @Nullable Boolean on,
       @Nullable Zoning zoning,
       @Nullable List<Integer> places) {
-    this(fromSlot, on, zoning, places, null);
+    this(fromSlot, on, zoning, places, null, null, null);
+  }
+
+  public FlowChange toggling(List<Integer> runs) {
+    return new FlowChange(fromSlot, on, zoning, places, runs, dropped, droppedPlaces);
+  }
+
+  /** With a digest in place of any list of all flow places. */
+  public FlowChange withoutPlaces() {
+    if (places == null) {
+      return this;
+    }
+    Output out = new Output();
+    places.forEach(out::unsigned);
+    return new FlowChange(
+        fromSlot, on, zoning, null, toggled, dropped, Digest.of(out.toByteArray()));
+  }
+
+  /** How many of its zoning and its places have been dropped. */
+  public int countDropped() {
+    return (dropped == null ? 0 : 1) + (droppedPlaces == null ? 0 : 1);
   }
 
   /** With a digest in place of any zoning. */
-  public FlowChange withoutOutlines() {
+  public FlowChange withoutZoning() {
     if (zoning == null) {
       return this;
     }
     Output out = new Output();
     zoning.write(out);
-    return new FlowChange(fromSlot, on, null, places, Digest.of(out.toByteArray()));
+    return new FlowChange(
+        fromSlot, on, null, places, toggled, Digest.of(out.toByteArray()), droppedPlaces);
   }
 
   /** The first slot at or after one from which flows can be turned on. An hour has one holdback. */
@@ -85,7 +114,16 @@ public record FlowChange(
         .join(
             on == null ? null : on ? "on" : "off",
             zoning == null ? null : zoning.text(),
-            places == null ? null : "places " + places);
+            places == null ? null : "places " + places,
+            toggled == null
+                ? null
+                : "places that change "
+                    + Lists.partition(toggled, 2).stream().map(FlowChange::text).toList());
+  }
+
+  private static String text(List<Integer> run) {
+    int last = Iterables.getLast(run) - 1;
+    return run.get(0) == last ? Integer.toString(last) : run.get(0) + " to " + last;
   }
 
   /** For a catalog's stamp, so the layout must never change. */
@@ -98,8 +136,16 @@ public record FlowChange(
     if (places != null) {
       places.forEach(out::unsigned);
     }
+    // Each of these is from cluster version 8, and has a tag.
     if (dropped != null) {
-      dropped.write(out);
+      dropped.write(out.unsigned(1));
+    }
+    if (droppedPlaces != null) {
+      droppedPlaces.write(out.unsigned(2));
+    }
+    if (toggled != null) {
+      out.unsigned(3).unsigned(toggled.size());
+      toggled.forEach(out::unsigned);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import throng.index.zones.TimeZones;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.FlowChange;
@@ -102,8 +103,11 @@ public final class FlowAdmin {
           draft.get(CatalogPart.CLUSTER_VERSION) >= FlowChange.FIRST_VERSION,
           "flows can't be used until 'throng upgrade finish' has been run");
       long from = all.isEmpty() ? slot : Math.max(slot, Iterables.getLast(all).fromSlot());
+      long begins = wanted.on() && !newest.on() ? FlowChange.onTheHour(from) : from;
       all.add(
-          newest.changeTo(wanted, wanted.on() && !newest.on() ? FlowChange.onTheHour(from) : from));
+          draft.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_8
+              ? newest.shortChangeTo(wanted, begins)
+              : newest.changeTo(wanted, begins));
       draft.set(CatalogPart.FLOWS, List.copyOf(all));
     }
   }

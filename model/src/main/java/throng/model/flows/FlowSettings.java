@@ -34,7 +34,15 @@ public record FlowSettings(boolean on, Zoning zoning, Set<Integer> places) {
   }
 
   public FlowSettings withPlaces(Set<Integer> others) {
-    return new FlowSettings(on, zoning, Set.copyOf(others));
+    return new FlowSettings(on, zoning, PlaceIds.of(others));
+  }
+
+  /** As {@link #changeTo}, from cluster version 8. It lists only the places that differ. */
+  public FlowChange shortChangeTo(FlowSettings next, long fromSlot) {
+    FlowChange change = changeTo(next.withPlaces(places), fromSlot);
+    return places.equals(next.places)
+        ? change
+        : change.toggling(PlaceIds.of(places).runsTo(PlaceIds.of(next.places)));
   }
 
   /** A change that states only what differs. */
@@ -53,9 +61,10 @@ public record FlowSettings(boolean on, Zoning zoning, Set<Integer> places) {
   }
 
   public FlowSettings with(FlowChange change) {
+    Set<Integer> stated = change.places() == null ? places : PlaceIds.of(change.places());
     return new FlowSettings(
         requireNonNullElse(change.on(), on),
         requireNonNullElse(change.zoning(), zoning),
-        change.places() == null ? places : Set.copyOf(change.places()));
+        change.toggled() == null ? stated : PlaceIds.of(stated).toggled(change.toggled()));
   }
 }

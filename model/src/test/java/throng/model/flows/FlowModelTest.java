@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,5 +157,24 @@ class FlowModelTest {
 
   private static long slot(Instant time) {
     return time.toEpochMilli() / Epochs.SLOT_MILLIS;
+  }
+
+  @Test
+  void aChangeOfFewFlowPlacesIsShortHoweverManyThereAre() {
+    Random random = new Random(1);
+    Set<Integer> wanted =
+        IntStream.rangeClosed(1, 100_000).boxed().collect(Collectors.toCollection(HashSet::new));
+    List<FlowChange> changes = new ArrayList<>();
+    for (int slot = 0; slot < 20; slot++) {
+      FlowSettings before = FlowSettings.at(changes, slot);
+      changes.add(before.shortChangeTo(before.withPlaces(wanted), slot));
+
+      assertThat(FlowSettings.at(changes, slot).places().equals(wanted)).isTrue();
+      assertThat(Json.write(changes.get(slot))).hasSizeLessThan(100);
+      wanted.remove(1 + random.nextInt(100_000));
+      wanted.add(100_001 + slot);
+    }
+    Catalog catalog = PLAIN.with(CatalogPart.FLOWS, List.copyOf(changes));
+    assertThat(Catalog.decode(catalog.encode())).isEqualTo(catalog);
   }
 }

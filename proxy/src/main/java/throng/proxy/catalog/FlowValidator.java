@@ -64,6 +64,15 @@ public final class FlowValidator {
                 && added.places().stream().allMatch(id -> id > 0 && id <= last),
             "flow places must be named places, by rising id");
       }
+      List<Integer> runs = added.toggled();
+      if (runs != null) {
+        checkArgument(
+            CatalogRoom.hasAccounts(current)
+                && runs.size() % 2 == 0
+                && Comparators.isInStrictOrder(runs, Comparator.naturalOrder())
+                && runs.stream().allMatch(id -> id > 0 && id <= last + 1),
+            "flow places must change by runs of named places' ids, from cluster version 8");
+      }
       FlowSettings settings = FlowSettings.at(after.subList(0, i + 1), added.fromSlot());
       checkArgument(
           !settings.on() || !settings.zoning().equals(FlowSettings.OFF.zoning()),

@@ -22,6 +22,7 @@ import throng.model.flows.FlowDay;
 /**
  * Gives a catalog's room back, from cluster version 8. An outline of an exclusion, a zoning or a
  * scale is dropped for its digest if it never held, or if all epochs in which it did have expired.
+ * So is a list of flow places.
  */
 public final class OldOutlines {
   /**
@@ -101,7 +102,7 @@ public final class OldOutlines {
 
   static long countIn(Catalog catalog) {
     return catalog.get(EXCLUSIONS).stream().filter(each -> each.dropped() != null).count()
-        + catalog.get(FLOWS).stream().filter(each -> each.dropped() != null).count()
+        + catalog.get(FLOWS).stream().mapToInt(FlowChange::countDropped).sum()
         + catalog.get(SCALES).stream().filter(each -> each.dropped() != null).count();
   }
 
@@ -122,12 +123,20 @@ public final class OldOutlines {
   private List<FlowChange> flows() {
     List<FlowChange> all = new ArrayList<>(catalog.get(FLOWS));
     long replaced = Place.FOREVER;
+    long relisted = Place.FOREVER;
     for (int at = all.size() - 1; at >= 0; at--) {
       FlowChange change = all.get(at);
+      if (change.places() != null) {
+        // Visits are followed from the slot of marking, so a list matters before its midnight too.
+        if (!change.wasCreated() && relisted <= Math.max(expiredSlot, change.fromSlot())) {
+          all.set(at, change.withoutPlaces());
+        }
+        relisted = change.fromSlot();
+      }
       if (change.zoning() != null) {
         if (!change.wasCreated()
             && (replaced <= expiredSlot || beginsNoDay(change.fromSlot(), replaced))) {
-          all.set(at, change.withoutOutlines());
+          all.set(at, all.get(at).withoutZoning());
         }
         replaced = change.fromSlot();
       }

@@ -118,6 +118,7 @@ class OldOutlinesTest {
     return List.of(
         catalog.get(EXCLUSIONS).stream().filter(each -> each.holdsIn(slot)).toList(),
         FlowSettings.at(catalog.get(FLOWS), slot / DAY * DAY),
+        FlowSettings.at(catalog.get(FLOWS), slot).places(),
         ScaleChange.zonesAfter(scales.subList(0, begun)));
   }
 
@@ -135,6 +136,10 @@ class OldOutlinesTest {
           random.nextInt(4) == 0
               ? new FlowChange(slot, random.nextBoolean(), null, null)
               : zoning(slot, at + 1));
+      flows.add(
+          random.nextBoolean()
+              ? new FlowChange(slot, null, null, List.of(at + 1))
+              : new FlowChange(slot, null, null, null).toggling(List.of(1, at + 2)));
       scales.add(
           new ScaleChange(
               slot,
