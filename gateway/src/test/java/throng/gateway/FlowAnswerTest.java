@@ -28,6 +28,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster.Reply;
 import throng.index.area.GeoJson;
@@ -195,24 +197,47 @@ class FlowAnswerTest {
     assertThat(city.flows("").get("gaps")).hasSize(1);
   }
 
-  @Test
-  void aFaultShowsOnlyWhereItWasAndForAsLongAsATripLasts() {
+  /** Its riders may have boarded where the fault was, and so seem to come from the next stop. */
+  @ParameterizedTest
+  @CsvSource({"3, true", "4, false"})
+  void aLegToAPlaceIsIncompleteAfterAFaultAnywhere(int estimator, boolean complete) {
+    city.publisher.nameEstimator(estimator);
+    city.leadIn();
+    city.runUntil(10);
+    city.publisher.completeness = deadInTheEast();
+    city.runUntil(11);
+    city.publisher.completeness = Completeness.COMPLETE;
+    city.release(0);
+    String fromWest = between(0, 60) + ",'origins':'west','destinations':";
+
+    assertThat(city.flows(fromWest + "'Quay Station'").findValuesAsText("complete"))
+        .containsExactly(String.valueOf(complete), String.valueOf(complete));
+    assertThat(city.flows(fromWest + "'west'").findValuesAsText("complete")).containsOnly("true");
+    assertThat(city.dwell(between(0, 60) + ",'places':'Quay Station'").findValuesAsText("complete"))
+        .containsOnly("true");
+  }
+
+  private Completeness deadInTheEast() {
     Grid grid = city.publisher.grid();
     int dead = grid.nearestTile((int) grid.x(10.16), (int) grid.y(45.1));
+    return new Completeness(
+        WHOLE,
+        WHOLE,
+        new Patch(0, 9000, 3000, State.COMPLETE),
+        List.of(new Patch(grid.district(dead), 9000, 3000, State.COMPLETE)),
+        List.of(new Patch(Grid.tileOfPatch(grid.quarterPatch(dead)), 0, 3000, State.COMPLETE)),
+        List.of(new Patch(dead, 0, 3000, State.SHORT)));
+  }
+
+  @Test
+  void aFaultShowsOnlyWhereItWasAndForAsLongAsATripLasts() {
     city.leadIn(-196);
     city.release(0);
     city.release(1);
     city.runUntil(201);
     city.carry(201, 1, hour(2));
     city.runUntil(250);
-    city.publisher.completeness =
-        new Completeness(
-            WHOLE,
-            WHOLE,
-            new Patch(0, 9000, 3000, State.COMPLETE),
-            List.of(new Patch(grid.district(dead), 9000, 3000, State.COMPLETE)),
-            List.of(new Patch(Grid.tileOfPatch(grid.quarterPatch(dead)), 0, 3000, State.COMPLETE)),
-            List.of(new Patch(dead, 0, 3000, State.SHORT)));
+    city.publisher.completeness = deadInTheEast();
     city.runUntil(251);
     city.publisher.completeness = Completeness.COMPLETE;
     city.release(3);

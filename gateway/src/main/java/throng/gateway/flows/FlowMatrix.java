@@ -41,11 +41,17 @@ import throng.model.flows.FlowBlock;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowRow;
 import throng.model.flows.FlowRules;
+import throng.model.flows.LegKind;
 import throng.model.flows.ZoneTree;
 
 /** Adds up a plan's blocks by pair and step, and makes the answer. One thread at a time. */
 final class FlowMatrix {
   private static final double SLOTS_PER_HOUR = 3_600_000.0 / Epochs.SLOT_MILLIS;
+
+  /** Under earlier estimators, a leg's {@code complete} goes by its two ends alone. */
+  private static final int FIRST_BY_THE_WAY = 4;
+
+  private static final End ELSEWHERE = new End(false, ZoneTree.ELSEWHERE_ID);
 
   private record Numbering(Layout layout, int step) {}
 
@@ -79,6 +85,7 @@ final class FlowMatrix {
   private final Long2ObjectMap<Cell> byNumbers = new Long2ObjectOpenHashMap<>();
 
   private @Nullable Numbering numbered;
+  private @Nullable BitSet faultyWays;
   private long rowsRead;
 
   FlowMatrix(FlowPlan plan, List<Evidence> evidence, ReferenceFrames frames) {
@@ -190,7 +197,11 @@ final class FlowMatrix {
         unit == null ? Unit.PHONES : unit,
         window.closed() == periods,
         window.start(window.closed()),
-        complete(concerned(), 0, periods),
+        complete(
+            concerned(),
+            plan.question().isOfVisits() ? LegKind.VISIT : plan.widestKind(),
+            0,
+            periods),
         gaps(),
         IntStream.range(0, window.steps()).mapToLong(this::withheldAtMost).max().orElse(0),
         rows);
@@ -204,7 +215,7 @@ final class FlowMatrix {
     Set<End> ends = new HashSet<>(histories.keySet());
     ends.addAll(plan.named());
     if (!plan.isListed()) {
-      ends.add(new End(false, ZoneTree.ELSEWHERE_ID));
+      ends.add(ELSEWHERE);
     }
     return ends.stream().map(this::history).toList();
   }
@@ -244,7 +255,7 @@ final class FlowMatrix {
         blur.isPresent() ? OptionalLong.empty() : sum.ninetiethPercentileSeconds(),
         sum.withheldAtMost(),
         Decimals.share(counted.cardinality(), until - from),
-        complete(List.of(origin, destination), from, until),
+        complete(List.of(origin, destination), key.pair.kind(), from, until),
         until <= window.closed(),
         blur,
         factor);
@@ -258,13 +269,30 @@ final class FlowMatrix {
   }
 
   /** Of those of some periods that have closed. */
-  private @Nullable Boolean complete(List<EndHistory> ends, int from, int until) {
+  private @Nullable Boolean complete(List<EndHistory> ends, LegKind kind, int from, int until) {
     if (hasAny(partial, from, until)
+        || (kind.rationedAs() == LegKind.TO_PLACE && hasAny(faultyWays(), from, until))
         || ends.stream().anyMatch(end -> hasAny(end.incomplete, from, until))) {
       return false;
     }
     boolean unstated = ends.stream().anyMatch(end -> hasAny(end.unstated, from, until));
     return (unstated || from >= window.closed()) ? null : true;
+  }
+
+  /**
+   * The periods with a fault anywhere. It may have hidden a trip's first or last place, and so have
+   * given its legs to another.
+   */
+  private BitSet faultyWays() {
+    if (faultyWays == null) {
+      faultyWays = new EndHistory(ELSEWHERE, window, evidence, frames).incomplete;
+      for (int at = 0; at < evidence.size(); at++) {
+        if (evidence.get(at).carrier().filter(by -> by.estimator() >= FIRST_BY_THE_WAY).isEmpty()) {
+          faultyWays.clear(at);
+        }
+      }
+    }
+    return faultyWays;
   }
 
   private static boolean hasAny(BitSet periods, int from, int until) {

@@ -40,7 +40,7 @@ public record FlowSlot(
   private static final int BYTES_PER_PATCH = 50;
 
   /** An epoch with the blocks of the hour, and perhaps of the day, that ends at a slot. */
-  public record Carrier(long epoch, long untilSlot, boolean daily) {
+  public record Carrier(long epoch, long untilSlot, boolean daily, int estimator) {
     int partition(int part) {
       return Partitions.FIRST_OF_FLOWS + (daily ? FlowPairs.PARTS : 0) + part;
     }
@@ -71,7 +71,7 @@ public record FlowSlot(
       if (summary.has(Partitions.FIRST_OF_FLOWS)) {
         long until = totals.parts().get(ManifestPart.FLOWS).orElseThrow().decidedUntil();
         Stream.of(false, true)
-            .map(daily -> new Carrier(summary.epoch(), until, daily))
+            .map(daily -> new Carrier(summary.epoch(), until, daily, totals.estimator()))
             .filter(carrier -> summary.has(carrier.partition(0)))
             .forEach(carriers::add);
       }
