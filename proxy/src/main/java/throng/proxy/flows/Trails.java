@@ -141,19 +141,30 @@ final class Trails {
       if (until >= trip.left() && visit.from() <= trip.came() + (visit.isOpen() ? WALK_TICKS : 0)) {
         schedule
             .countedAs(visit.place(), day)
-            .ifPresent(place -> found.add(Visit.ended(place, visit.from(), until)));
+            .ifPresent(
+                place ->
+                    found.add(
+                        new Visit(
+                            place,
+                            visit.from(),
+                            until,
+                            State.ENDED,
+                            visit.proved() || visit.isOpen())));
       }
     }
     return found;
   }
 
-  /** Nothing is left of one that was too short. */
+  /** One that was not proved is kept if it may have been long enough, between two reports. */
   private static @Nullable Visit end(
       long phone, Visit visit, FlowSchedule schedule, LegWriter writer) {
     if (visit.state() == State.SILENT) {
       log(phone, visit, schedule, writer);
     }
-    return visit.proved() ? visit.in(State.ENDED) : null;
+    long millis = (visit.until() - visit.from()) * Fix.TICK_MILLIS;
+    return visit.proved() || millis >= schedule.minStayMillis(visit.place())
+        ? visit.in(State.ENDED)
+        : null;
   }
 
   private static void log(long phone, Visit visit, FlowSchedule schedule, LegWriter writer) {

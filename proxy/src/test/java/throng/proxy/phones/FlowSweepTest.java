@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
@@ -266,6 +267,49 @@ class FlowSweepTest {
     assertThat(legs(table.image().toTable(pool)).orElseThrow().blind())
         .containsExactly(
             BlindSpell.before(began), new BlindSpell(began + 20 * 60_000, began + 50 * 60_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-48: a phone that tips the proxies into shedding changes others' legs",
+      withExceptions = AssertionError.class)
+  void theShareThatIsShedChangesNoLeg() {
+    stay(35, HOME);
+    admitted = Shedding.ALL / 2;
+    stay(4, QUAY);
+    admitted = Shedding.ALL;
+    stay(20, STADIUM);
+
+    assertThat(rows(DAY))
+        .extracting(FlowRow::pair, FlowRow::stored)
+        .contains(tuple(FlowPairs.of(1, FlowPairs.place(1)), 160));
+  }
+
+  @Test
+  void aLastStopThatMayHaveBeenAVisitGivesItsLegToNoOther() {
+    assertThat(legsOfARideThatEndsAt(QUAY))
+        .containsExactlyInAnyOrder(FlowPairs.of(1, 15), FlowPairs.of(1, FlowPairs.place(2)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "est-82: a last stop that no report shows gives its leg to the stop before",
+      withExceptions = AssertionError.class)
+  void aLastStopBetweenTwoReportsGivesItsLegToNoOther() {
+    assertThat(legsOfARideThatEndsAt(SILENT))
+        .doesNotContain(FlowPairs.of(FlowPairs.place(2), FlowPairs.place(3)));
+  }
+
+  /** Its last stop is the quay, for just its {@code min_stay}, and is reported as given. */
+  private List<Long> legsOfARideThatEndsAt(double reported) {
+    geography =
+        geography(List.of(new FlowChange(MIDNIGHT - 12, true, ON.zoning(), List.of(1, 2, 3))));
+    stay(35, HOME);
+    stay(3, STADIUM);
+    stay(3, KIOSK);
+    stay(1, reported);
+    stay(20, 10.145);
+    return rows(DAY).stream().map(FlowRow::pair).toList();
   }
 
   @Test
