@@ -136,4 +136,22 @@ A host that is slow just as the load leaps still sets it, and a leap on links of
 
 ## Two more, from the clients' record
 
-[The record for 0.7.0](clients-record-for-0.7.0.md#on-the-release) found a needless shedding at a cold start, and a late epoch at a slot's end with 100,000 places. Neither is traced, and neither has a marked test.
+[The record for 0.7.0](clients-record-for-0.7.0.md#on-the-release) found a needless shedding at a cold start, and a late epoch at a slot's end with 100,000 places. The first is not traced, and has no marked test.
+
+## core-16d: a slot's end with 100,000 places
+
+**Fixed.** A tester, which is a model, then saw it at every slot's end: 17 to 28 s, with 2,000 phones and no fault.
+
+**Cause.** Every place drew its ladder's noise, some 500 knots, even if all its counts were under k. With few phones, one thread of one proxy did all of that.
+
+**The fix.** A ladder draws only from its first count of k or more, and ten knots in one call of the cipher. A proxy cloaks its partitions of places side by side. The bytes are those of 0.7.0, and `PlaceCloakTest` holds both that and the work.
+
+| µs of CPU for a place, in three alternating runs on a busy machine | 0.7.0 | Now |
+|---|---|---|
+| Empty, with the first compiler alone | 116 to 119 | 2.4 to 2.6 |
+| Empty, with both compilers | 43 to 51 | 1.7 to 2.2 |
+| Busy, with the first alone | 120 to 123 | 112 to 122 |
+| Busy, with both | 50 to 57 | 27 to 31 |
+
+**Nothing is drawn ahead.** By those figures, 100,000 *busy* places take 3 s of CPU, or 12 s with the first compiler alone, over all cores and, from 200,000 phones, all proxies. That was not run on a cluster.
+The noise could be drawn through the slot, for the places that were busy at its last end, in about 6 MB. That would help a single machine of a few cores.

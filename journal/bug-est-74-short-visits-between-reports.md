@@ -73,7 +73,7 @@ Only the last ran after the third cause was fixed, which changes nothing at 10 s
 
 ## What is left
 
-- **A leg can go to the wrong place.** If a trip's last stop is missed, its leg goes to the stop before. One pair had 1.6 times its true legs. Such rows are outside their ranges.
+- **A leg can go to the wrong place.** If a trip's last stop is missed, its leg goes to the stop before. One pair had 1.6 times its true legs. Such rows are outside their ranges. [That is now rarer](bug-est-82-a-missed-stop-moves-a-leg.md).
 - **The value is often too high** where the median is itself noisy, as in the run at 1 million. A linear form, 1 + ln 2 × b/m, was tried on the same rows. There its median ratios for visits, legs to places and legs between them were 1.07, 1.01 and 0.99, against 1.12, 1.04 and 1.08. In the fit's runs it was up to 3 points shorter.
   It was found after scoring, and has had no fresh seed. It would need a new estimator.
 - The interval is one number for the service area, by the square with the most old positions. Where feeds differ, the faster's places are corrected too much. Their ranges still reach down to no correction.

@@ -20,6 +20,8 @@ If 300 phones all over a cell of 2,500 m report its point, they become a region 
 | Remember a shared point for good | In a dense crowd with five decimals, chance would mark more and more points. So a point must earn its mark in each carry. |
 | Points with four decimals too | They are 11 m across, and hundreds can stand there. |
 
+While flows are on, they take such a report for a fix all the same: see [leak-47](bug-leak-47-one-phone-removed-others-trips.md).
+
 **What is left.** The first dozen phones at a point pass, in each feed, before it is known. They can make a group only with other phones, with those of other feeds, or under a k of 12 or less.
 A feed that rounds to five decimals and gives no accuracy loses some reports where over about eight of its phones report each point in a carry.
 

@@ -94,17 +94,22 @@ The comparison needs the other phones' legs to be the same in both runs.
 
 `FlowSweepTest` holds a crowd's table, which evicts, to tables of eight phones, which never do. Their legs are the same, also under shedding, and on a standby that rests.
 
-**Faults are taken as given.** Four decisions go by all phones together, and change what is seen of others:
+**Shared points broke it too** ([leak-47](bug-leak-47-one-phone-removed-others-trips.md)). The twelfth phone at a point had the others' reports refused. Since cluster version 8 the entry takes such a fix like any other, and only the counts leave it out.
+A sweep reads the entry's fix, and a visit goes by [`Sightings`](flows-trails.md), which follow from the phone's anchor and silences alone. The places' ration and memory no longer touch a leg.
+
+**Faults are taken as given** ([leak-48](bug-leak-48-faults-tie-phones-together.md)). Four decisions go by all phones together, and change what is seen of others:
 
 | Decision | What it does to others | Where storage sees it anyway |
 |---|---|---|
-| The share that is shed, and under a long carry whether shed phones keep their reports | Their fixes are missed, and a visit is cut in two | The share is in each manifest. The second is not, but matters only while phones are shed. |
-| That a source has failed | A silent phone's visit ends up to 90 s sooner | The coverage |
+| The share that is shed, and under a long carry whether shed phones keep their reports | Their fixes are missed | The share is in each manifest. The second is not, but matters only while phones are shed. |
+| That a source has failed | A silent phone proves a `min_stay` anew up to 90 s sooner | The coverage |
 | That a shard's table is lost. One that has had no phone since the ledger began is made again from it. | Its later phones count, or stay out | The block's partial shards. This takes a cluster of a few hundred phones. |
-| That memory is short | Places' rations begin afresh, and so may a shard's log | The places' `since`, and the block's partial shards |
+| That memory is short | The second time within an hour, every log begins afresh | The places' `since`, and the block's partial shards |
 
 So the guarantee is for two runs with the same such decisions. A phone that tips one is shown by the manifests, with or without flows; the tables may then show it too.
 No rule can take that away, since any system with a limit acts otherwise once one phone passes it. To count only phones that were never shed would rest on one public number a day, but a cold start that sheds 60% for a minute would cost 60% of the day.
+
+A dwell time is withheld after the noise, by the row's released time and by spells that follow from those decisions and the catalog (`BlindSpell`). That costs no ε.
 
 **A phone is one id for the day.** An id that the network changes gets a second ration. The time at which a period is released is not covered.
 

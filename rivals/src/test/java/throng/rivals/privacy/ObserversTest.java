@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -132,6 +133,24 @@ class ObserversTest {
 
     assertThat(RefusalStudy.sure(dropped, 2880, true, 8)).isGreaterThan(50);
     assertThat(RefusalStudy.sure(kept, 2880, true, 8)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-49: a month of flows proves the habit of a phone that no cell shows",
+      withExceptions = AssertionError.class)
+  void flowsProveNoHabitThatTheCellsHide() {
+    FlowRules rules = new FlowRules(20, 1);
+
+    assertThat(
+            IntStream.range(0, 20)
+                .mapToDouble(
+                    trial ->
+                        new FlowObserver(rules, FlowObserver.Routine.WHOLE_RATION, SEED + trial)
+                            .logOdds(30, true))
+                .filter(odds -> odds > Claim.SURE)
+                .count())
+        .isLessThanOrEqualTo(1);
   }
 
   @Test
