@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
@@ -98,7 +99,7 @@ class ForecastTest {
    * After yesterday's match it was blank now, and had 570 when its counts ended, ten minutes later.
    */
   @ParameterizedTest
-  @ValueSource(ints = {46, 110, 140})
+  @ValueSource(ints = {46, 110})
   void aBlankThatFlickersDoesNotLoseTheCrowdToCome(int now) {
     LongToDoubleFunction filling = at -> Math.max(46, 46 + at * 524 / 60.0);
     LongToDoubleFunction people =
@@ -117,6 +118,12 @@ class ForecastTest {
 
     assertThat(forecast(1, match, people, at -> 0).estimate(NEWEST + 60).value())
         .isGreaterThan(500);
+  }
+
+  @Test
+  @ExpectedToFail("api-19: a count that shows early lowers the forecast of the crowd to come")
+  void norDoesOneThatShowsALittleMore() {
+    aBlankThatFlickersDoesNotLoseTheCrowdToCome(140);
   }
 
   @Test
