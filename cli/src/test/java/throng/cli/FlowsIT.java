@@ -107,6 +107,11 @@ class FlowsIT {
       browser.awaitText(
           "#flow-notes", "Half lasted under about ", "07:00 to 09:00", "Not complete");
       browser.find(".flow-line");
+      browser.awaitText("#flow-notes", "white on the map");
+      browser.run("document.body.classList.add('stalled')");
+      assertThat(browser.find("#flow-map .leaflet-overlay-pane > svg").getCssValue("filter"))
+          .as("closed hours do not go stale")
+          .isEqualTo("none");
       assertThat(browser.complaints()).isEmpty();
 
       browser.choose("#flow-span", "From and to…");
@@ -119,6 +124,18 @@ class FlowsIT {
       browser.awaitText("#flow-rows", "West\t" + trips);
       assertThat(browser.address()).contains("flow-from=" + from);
       assertThat(browser.find("#flow-from").getDomProperty("value")).isNotEqualTo(typed);
+
+      browser.run("document.getElementById('flow-to').value = '2027-01-07T23:59'");
+      browser.choose("#flow-level", "Regions");
+      browser.choose("#flow-level", "Groups of zones");
+      browser.awaitText("#flow-rows", "West\t" + trips);
+
+      browser.run(
+          """
+          const real = fetch;
+          fetch = (path, request) => path.endsWith('csv') ? Promise.reject() : real(path, request);""");
+      browser.find("#flow-csv").click();
+      browser.awaitText("#flow-csv-problem", "not saved");
 
       browser.choose("#flow-end", "Centre");
       browser.awaitText("#flow-notes", "Your key does not allow this");

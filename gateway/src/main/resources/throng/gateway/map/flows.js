@@ -51,8 +51,10 @@ function warnings({ complete, gaps, rows }) {
   ].filter(Boolean);
 }
 
-function dwellWords({ visits, median_seconds, p90_seconds }) {
-  if (!visits?.estimate) return "Too few visits to show how long they last.";
+function dwellWords({ visits, median_seconds, p90_seconds }, { gaps }) {
+  if (!visits?.estimate) {
+    return `${gaps.length > 0 ? "No data, or too" : "Too"} few visits to show how long they last.`;
+  }
   return [
     `${whole(best(visits))} visits (${range(visits)}).`,
     median_seconds && `Half lasted under about ${minutes(median_seconds)}.`,
@@ -69,7 +71,7 @@ export class Flows extends Refresher {
   #places;
   #ends = new Map();
   #listed;
-  #end = address.read("flow-end");
+  #end = address.read("flow-end") ?? `place:${address.read("place")}`;
   #fit = true;
   #askedAt = -Infinity;
 
@@ -206,12 +208,12 @@ export class Flows extends Refresher {
     });
     others.sort((a, b) => b.trips - a.trips);
     const quiet = [
-      dwell && dwellWords(dwell),
+      dwell && dwellWords(dwell, flows),
       side === "destination" &&
         isPlace(this.#end) &&
         "From a place, trips are counted only to other places. Pick its zone to see the rest.",
       flows.withheld_at_most > 0 &&
-        `Any other had too few to show: at most ${whole(flows.withheld_at_most)}, in phones.`,
+        `Any other, white on the map, had too few to show: at most ${whole(flows.withheld_at_most)} phones${unit === "people" ? ", which stand for more people" : ""}.`,
       others.length > MAX_LISTED && `The largest ${MAX_LISTED} are listed. The CSV has all.`,
     ];
     control("notes").replaceChildren(
