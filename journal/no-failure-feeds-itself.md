@@ -86,7 +86,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 | A decision's [census and awaited towns](short-towns.md#bounds-and-cost) | 262,144 patches and 2,048 towns |
 | Any call or reply | 4 MiB from a feed, 64 MiB between proxies, and otherwise 16 MiB. **Over 64 kB, CBOR leaves the loop.** |
 | Heartbeat | One under way to each proxy, five times a second. It lists the shares of at most 128 epochs. |
-| A feed's progress | **An account has a fixed size.** There is one for each part and unpublished epoch, of at most 128. |
+| A feed's progress | **An account has a fixed size.** There is one for each part and unpublished epoch, of at most 128. [Only the epochs that have changed](bug-core-64-many-parts-stop-the-counting.md) are sent. |
 | Freeze, and its inventory | The last decision; 128 shards, and **the accounts of the epoch being sealed**, of at most 10,000 feeds. **5,000 fingerprints of stray parcels.** |
 | Tally, mirror | 128 shards. The tally's counts go by the map, and not by time. |
 | Cloak, and its tallies | About 2.5 million phones a task |
