@@ -8,8 +8,10 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Unit;
@@ -80,8 +82,7 @@ public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<An
     Answer.Point whole = scaled(answer.asPoint(), pieces);
     Answer.Mean mean = answer.mean();
     Answer.Peak peak = answer.peak();
-    Estimate highest =
-        peak(peak.estimate(), pieces, Lists.transform(parts, part -> part.peak().estimate()));
+    Estimate highest = peak(peak.estimate(), pieces, at -> parts.get(at).peak().estimate());
     Answer.People people = requireNonNull(whole.people());
     List<Answer.Point> series = answer.series();
     return new Answer(
@@ -133,13 +134,14 @@ public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<An
 
   /** Takes the peak of all the pieces, and of each, in phones. */
   private static @Nullable Estimate peak(
-      @Nullable Estimate ofPhones, List<Piece> pieces, List<@Nullable Estimate> ofPieces) {
+      @Nullable Estimate ofPhones, List<Piece> pieces, IntFunction<@Nullable Estimate> ofPiece) {
     if (ofPhones == null || !ofPhones.known()) {
       return ofPhones;
     }
     List<Factor> atPeaks = Lists.transform(pieces, piece -> piece.run.ofPeak(piece.window));
-    return Streams.zip(ofPieces.stream(), atPeaks.stream(), ScaledAnswer::times)
-        .filter(Objects::nonNull)
+    return IntStream.range(0, pieces.size())
+        .boxed()
+        .flatMap(at -> Stream.ofNullable(times(ofPiece.apply(at), atPeaks.get(at))))
         .filter(Estimate::known)
         .reduce(Estimate::max)
         .orElseGet(
@@ -208,7 +210,7 @@ public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<An
             : people.with(
                 atLeast(
                     times(people.estimate(), weigh(pieces, Piece::visitors)),
-                    peak(people.atOnce(), pieces, Lists.transform(pieces, Piece::atOnce)))),
+                    peak(people.atOnce(), pieces, at -> pieces.get(at).atOnce()))),
         point.excluded(),
         new Extras(
             extras.unit() == null ? null : Unit.PEOPLE,
