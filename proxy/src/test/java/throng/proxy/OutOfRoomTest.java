@@ -40,6 +40,9 @@ class OutOfRoomTest {
   /** A phone on the move is settled in every epoch, which takes the most memory. */
   private double speed = 1;
 
+  private double latitude = 45.0055;
+  private double longitude = 10.0105;
+
   @Test
   void idsThatKeepChangingAreShedWithinTheAccount() {
     start("abc");
@@ -119,6 +122,42 @@ class OutOfRoomTest {
   }
 
   @Test
+  void phonesThatAreShedWhileAProxyRestartsCountAgainWithNoNewReport() {
+    start("abc");
+    speed = 0;
+    int fifth = (int) (ACCOUNT.phones() * 3 / 2 * 0.85 / 5);
+    for (int epoch = 0; epoch < 6; epoch++) {
+      report(next(epoch < 5 ? fifth : 60), 10_000);
+    }
+    cluster.proxies.get(0).crash();
+    for (int epoch = 0; epoch < 12; epoch++) {
+      if (epoch == 3) {
+        cluster.proxies.get(0).start();
+      }
+      report(next(60), 10_000);
+    }
+    finish();
+
+    assertThat(manifests()).anyMatch(each -> admitted(each) < Shedding.ALL);
+    assertThat(cluster.archive.weight(Iterables.getLast(manifests()))).isGreaterThan(5 * fifth);
+  }
+
+  /** A place remembers a phone at rest for as long as it is shed, unless memory is short. */
+  @Test
+  void idsThatKeepChangingInAPlaceLeaveTheTablesOnceTheyAreShed() {
+    start("abc");
+    speed = 0;
+    latitude = 45.002;
+    longitude = 10.002;
+    for (int epoch = 0; epoch < 12; epoch++) {
+      report(next((int) (ACCOUNT.reports() * 3 / 2 * 0.9)), 10_000);
+    }
+    finish();
+
+    assertThat(cluster.proxies).allMatch(proxy -> bytes(proxy) < 0.45 * (double) ACCOUNT.limit());
+  }
+
+  @Test
   void aReplayThatOutgrowsTheAccountIsShedToo() {
     cluster = ProxyCluster.replayingWithAnHoursCarry(ACCOUNT.limit() / 2);
     feed = cluster.feed("a");
@@ -151,7 +190,7 @@ class OutOfRoomTest {
   }
 
   private void send(String name, long time) {
-    cluster.send(feed, new Report(name, time, 45.0055, 10.0105, speed, 90));
+    cluster.send(feed, new Report(name, time, latitude, longitude, speed, 90));
   }
 
   private void run(long millis) {

@@ -38,7 +38,7 @@ final class TableStore {
     } else {
       table.table.thenAccept(
           done -> {
-            visitorBytes[shard] = done.visits().heapBytes();
+            visitorBytes[shard] = done.visits().keptBytes();
             made[shard] = done;
           });
     }

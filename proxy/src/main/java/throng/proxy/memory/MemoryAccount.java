@@ -1,6 +1,7 @@
 package throng.proxy.memory;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
@@ -78,6 +79,8 @@ public final class MemoryAccount {
   }
 
   private final long limit;
+  private final AtomicLong addedToHeap = new AtomicLong();
+  private volatile long keptOnHeap;
   private final Map<Use, AtomicLong> bytes =
       Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Use.class), use -> new AtomicLong()));
   private final AtomicLong total = new AtomicLong();
@@ -122,7 +125,47 @@ public final class MemoryAccount {
   }
 
   public long mostForTables() {
-    return limit / 2;
+    return limit / 16 * 9;
+  }
+
+  /**
+   * What the rows of undecided epochs may take, which is what a tally of all tables would leave. A
+   * long grace or a ledger that is down needs that much.
+   */
+  public long roomForRows() {
+    double tally =
+        (double) bytes(Use.TABLES)
+            * (TABLE_BYTES_A_PHONE + SCAN_BYTES_A_PHONE)
+            / TABLE_BYTES_A_PHONE;
+    return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, limit / 4, limit / 2);
+  }
+
+  /** How many reports an epoch may have, if so many epochs' rows are held at once. */
+  public long reports(double epochsHeld) {
+    return Math.min(reports(), (long) ((double) limit / 2 / (epochsHeld * Rows.BYTES)));
+  }
+
+  /** How many phones its tables may have, if all beyond {@link #phones} are shed and only kept. */
+  public long keptPhones() {
+    return mostForTables() / (TABLE_BYTES_A_PHONE + Long.BYTES);
+  }
+
+  /** Notes what visitors and flows keep on the heap. */
+  public void setKeptOnHeap(long bytes) {
+    keptOnHeap = bytes;
+  }
+
+  /** Notes what undecided tallies add to that, or have ceased to if it is negative. */
+  public void addToHeap(long more) {
+    addedToHeap.addAndGet(more);
+  }
+
+  /**
+   * Whether tallies have added no more than they may. Visitors and flows may reach twice their room
+   * before they are forgotten, and a standby's scans add as much as the tallies do.
+   */
+  public boolean fitsHeap() {
+    return addedToHeap.get() <= Math.max(mostForVisitors() / 4, mostForVisitors() - keptOnHeap / 2);
   }
 
   /** How many reports an epoch may have, second copies included. */

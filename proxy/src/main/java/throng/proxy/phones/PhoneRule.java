@@ -56,6 +56,7 @@ final class PhoneRule {
   private final Doubts doubts;
   private final boolean keepsShed;
   private final boolean crowded;
+  private final int shedSigns;
   private final TableAge tableAge;
   private final boolean forgetsAll;
   private final Eviction eviction;
@@ -77,6 +78,7 @@ final class PhoneRule {
     doubts = context.terms().doubts();
     rowRule = new RowRule(window, positions, context.geography().flows().sweepsIn(context.slot()));
     keepsShed = context.terms().keepsShed();
+    shedSigns = context.unwatchesShed() ? PhoneBatch.UNWATCHED : PhoneBatch.SHED;
     crowded = context.terms().crowding() > 0;
     forgetsAll = window.forgetsAfter(tableAge.millis());
   }
@@ -146,7 +148,7 @@ final class PhoneRule {
    * room. They are in no count meanwhile.
    */
   private long shed() {
-    signs = PhoneBatch.SHED;
+    signs = shedSigns;
     if (phone.missing && !crowded && phone.heardTime >= window.oldest() - MISSING_MILLIS) {
       quietMillis = isWatched() ? 0 : phone.heardTime - window.oldest() + MISSING_MILLIS;
       return SHED_AND_MISSING;

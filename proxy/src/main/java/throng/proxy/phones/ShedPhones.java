@@ -47,9 +47,10 @@ final class ShedPhones {
   }
 
   /** Takes them out of the named places' counts. */
-  void leave(Visits.Step counting, PhoneBatch batch) {
+  void leave(PhoneRule rule, PlaceSteps counting, PhoneBatch batch) {
     for (int from = 0; from >= 0; ) {
       from = read(watched, from, batch);
+      settle(batch, rule);
       step(batch, counting);
     }
   }
@@ -61,10 +62,11 @@ final class ShedPhones {
    */
   void finish(PhoneRule rule, Visits.Step uncounted, PhoneBatch batch, Consumer<PhoneBatch> write) {
     uncounted.startCounting();
+    PlaceSteps steps = new PlaceSteps(uncounted);
     for (int from = 0; from >= 0; ) {
       from = read(all, from, batch);
       settle(batch, rule);
-      step(batch, uncounted);
+      step(batch, steps);
       write.accept(batch);
     }
     clear();
@@ -94,11 +96,10 @@ final class ShedPhones {
     rule.settle(batch);
   }
 
-  private void step(PhoneBatch batch, Visits.Step visits) {
+  private void step(PhoneBatch batch, PlaceSteps steps) {
     for (int i = 0; i < batch.size; i++) {
       if (watched.get(batch.slots[i])) {
-        int sleep = visits.miss(batch.entries, i * WORDS, true, false);
-        batch.sleeps[i] = Math.min(batch.sleeps[i], sleep);
+        batch.sleeps[i] = Math.min(batch.sleeps[i], steps.take(batch, i));
       }
     }
   }

@@ -19,6 +19,10 @@ record PlaceCounters(CountTable today, CountTable inSlot, CountTable overdue) {
         today.plus(other.today), inSlot.plus(other.inSlot), overdue.plus(other.overdue));
   }
 
+  long heapBytes() {
+    return today.heapBytes() + inSlot.heapBytes() + overdue.heapBytes();
+  }
+
   /** The places {@code [from, to)}. */
   PlaceCounters slice(int from, int to) {
     return new PlaceCounters(

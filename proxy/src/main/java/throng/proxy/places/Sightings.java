@@ -2,6 +2,7 @@ package throng.proxy.places;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 import java.util.function.Consumer;
 import throng.model.Input;
 import throng.model.Output;
@@ -103,8 +104,13 @@ public final class Sightings {
       }
     }
 
+    /** Empties this. */
     Sightings build() {
       Sightings built = new Sightings(phones.toLongArray(), records.toLongArray());
+      for (LongArrayList list : List.of(phones, records)) {
+        list.clear();
+        list.trim();
+      }
       LongArrays.radixSort(built.phones, built.records);
       return built;
     }

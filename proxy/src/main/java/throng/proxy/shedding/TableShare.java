@@ -4,8 +4,8 @@ import throng.client.wire.Shedding;
 
 /**
  * The share of phones that a proxy's phone tables have room for. Phones that report less often than
- * once an epoch, or are remembered as missing, fill the tables while few reports come. A scan drops
- * the entries of the phones that are shed.
+ * once an epoch, or are remembered as missing, fill the tables while few reports come. A shed phone
+ * takes no undo log, so while another proxy is away its entry can often stay.
  */
 final class TableShare {
   /** Growth may well have ended, so a forecast may pass the limit by this much. */
@@ -17,17 +17,33 @@ final class TableShare {
   private static final double RISE_TO = 0.9;
 
   private final long mostPhones;
+  private final long mostKept;
+  private boolean drops;
   private int share = Shedding.ALL;
   private double lastOfATable;
   private int lastAdmitted = Shedding.ALL;
 
   TableShare(long mostPhones) {
+    this(mostPhones, mostPhones);
+  }
+
+  /** Tables of up to {@code mostKept} phones may keep those that are shed. */
+  TableShare(long mostPhones, long mostKept) {
+    this.mostKept = mostKept;
     this.mostPhones = mostPhones;
   }
 
   /** Of {@link Shedding#ALL}. */
   int share() {
     return share;
+  }
+
+  /**
+   * Whether shed phones must leave the tables. Once some have, it stays so while any are shed, or
+   * the tables would no longer tell how many phones there are.
+   */
+  boolean drops() {
+    return drops && share < Shedding.ALL;
   }
 
   /**
@@ -40,6 +56,7 @@ final class TableShare {
     double fullness = Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones;
     lastOfATable = (double) phones / Math.max(1, tables);
     lastAdmitted = admitted;
+    drops = admitted < Shedding.ALL || phones + growth > (double) mostKept;
     if (fullness > 1) {
       share = Math.max(1, (int) (admitted / fullness));
     } else if (fullness * Shedding.ALL <= admitted) {

@@ -148,6 +148,10 @@ final class PlainTable {
               && phone.heard >= oldest - HOUR;
       kept =
           phone.seen || (context.terms().keepsShed() && before.stands() && phone.heard >= oldest);
+      if (context.unwatchesShed() && watched.containsKey(rank)) {
+        step.unwatch(watched.get(rank), 0);
+        watch(rank, watched.get(rank));
+      }
       missPlaces(rank, true, false);
     } else if (phone.standsFrom >= oldest) {
       kept = locate(rank, phone, before);
