@@ -262,7 +262,7 @@ class FlowAnswerTest {
     city.publisher.state(doubt(100, 700));
     city.release(1, RUSH);
     city.publisher.state(doubt(60, 20));
-    city.release(2, COMMUTE);
+    city.release(2, row(GROUP, WEST, EAST, 500, 30));
 
     assertThat(city.flows(PAIR + between(60, 120)).findValue("estimate").toString())
         .isEqualTo("{\"value\":610,\"low\":448,\"high\":790}");
@@ -270,7 +270,21 @@ class FlowAnswerTest {
         .contains(",4165,3272,,4000,");
     assertThat(
             rows(city.flows(PAIR + between(0, 180) + ",'step':'1h'"), "/median_seconds", "/blur"))
-        .containsExactly("547 ", "null 700", "547 ");
+        .containsExactly("547 ", "null 700", "1699 ");
+  }
+
+  /** With 20% of the positions old, phones report about once a minute. With 80%, every three. */
+  @ParameterizedTest
+  @CsvSource({"4, 20, 20, 547", "4, 80, 20, null", "4, 80, 30, 1699", "3, 80, 20, 547"})
+  void aTimeThatIsShortBesideTheReportsIntervalIsWithheld(
+      int estimator, int old, int bin, String seconds) {
+    city.publisher.state(doubt(old, 0));
+    city.runUntil(81);
+    city.publisher.nameEstimator(estimator);
+    city.release(0, row(GROUP, WEST, EAST, 500, bin));
+
+    assertThat(city.flows(PAIR + between(0, 60)).findValuesAsText("median_seconds"))
+        .containsExactly(seconds);
   }
 
   @Test

@@ -22,6 +22,15 @@ import throng.model.flows.LegKind;
  * One thread at a time.
  */
 final class Corrections {
+  /** Times allow for reports that are so far apart. */
+  private static final double ASSUMED_SECONDS = 60;
+
+  /** With its lost reports, such a feed's interval is up to this. Its times have been measured. */
+  private static final double MEASURED_SECONDS = 90;
+
+  /** The step to which times are rounded. */
+  private static final double MOST_ERROR = 0.12;
+
   private record Key(int step, End place) {}
 
   private final FlowPlan plan;
@@ -51,6 +60,17 @@ final class Corrections {
   /** A leg between places needs both its visits. */
   Correction of(int step, Pair pair) {
     return at(step, pair.origin()).times(at(step, pair.destination()));
+  }
+
+  /**
+   * Nothing if the reports were too far apart for it: each end is off by half of their interval.
+   */
+  OptionalLong ifTimed(int step, OptionalLong seconds) {
+    double interval = intervals.computeIfAbsent(step, this::intervalSeconds);
+    return interval > MEASURED_SECONDS
+            && interval - ASSUMED_SECONDS > MOST_ERROR * seconds.orElse(0)
+        ? OptionalLong.empty()
+        : seconds;
   }
 
   private Correction at(int step, End end) {

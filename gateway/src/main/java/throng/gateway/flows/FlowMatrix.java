@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +48,6 @@ import throng.model.flows.ZoneTree;
 /** Adds up a plan's blocks by pair and step, and makes the answer. One thread at a time. */
 final class FlowMatrix {
   private static final double SLOTS_PER_HOUR = 3_600_000.0 / Epochs.SLOT_MILLIS;
-
-  /** Under earlier estimators, a leg's {@code complete} goes by its two ends alone. */
-  private static final int FIRST_BY_THE_WAY = 4;
 
   private static final End ELSEWHERE = new End(false, ZoneTree.ELSEWHERE_ID);
 
@@ -79,6 +77,10 @@ final class FlowMatrix {
   private final Map<Key, Cell> cells = new HashMap<>();
   private final Map<FlowRules, BitSet> periodsByRules = new HashMap<>();
   private final BitSet partial = new BitSet();
+
+  /** The periods that were released under estimator 4 or later. The others' answers are closed. */
+  private final BitSet fourth = new BitSet();
+
   private final Map<End, EndHistory> histories = new HashMap<>();
 
   /** The cells of one numbering, by their stored pairs. Finding one by its ids is far dearer. */
@@ -94,6 +96,9 @@ final class FlowMatrix {
     this.frames = frames;
     window = plan.window();
     corrections = new Corrections(plan, evidence, frames);
+    for (int at = 0; at < evidence.size(); at++) {
+      fourth.set(at, evidence.get(at).carrier().filter(by -> by.estimator() >= 4).isPresent());
+    }
     for (int step = 0; step < window.steps(); step++) {
       for (Pair pair : plan.listed()) {
         cells.computeIfAbsent(new Key(step, pair), Cell::new);
@@ -244,6 +249,11 @@ final class FlowMatrix {
             .max();
     Correction correction = blur.isPresent() ? Correction.NONE : corrections.of(key.step, key.pair);
     Factor factor = factors == null ? null : factors.of(key.pair, from, until);
+    UnaryOperator<OptionalLong> stated =
+        time ->
+            blur.isPresent()
+                ? OptionalLong.empty()
+                : hasAny(fourth, from, until) ? corrections.ifTimed(key.step, time) : time;
     return new FlowAnswer.Row(
         window.start(from),
         key.pair.origin().equals(End.NOWHERE) ? null : stated(key.pair.origin()),
@@ -251,8 +261,8 @@ final class FlowMatrix {
         counted.isEmpty()
             ? null
             : FlowAnswer.Legs.of(sum, key.pair.kind(), correction, blur.isPresent(), factor),
-        blur.isPresent() ? OptionalLong.empty() : sum.medianSeconds(),
-        blur.isPresent() ? OptionalLong.empty() : sum.ninetiethPercentileSeconds(),
+        stated.apply(sum.medianSeconds()),
+        stated.apply(sum.ninetiethPercentileSeconds()),
         sum.withheldAtMost(),
         Decimals.share(counted.cardinality(), until - from),
         complete(List.of(origin, destination), key.pair.kind(), from, until),
@@ -286,11 +296,7 @@ final class FlowMatrix {
   private BitSet faultyWays() {
     if (faultyWays == null) {
       faultyWays = new EndHistory(ELSEWHERE, window, evidence, frames).incomplete;
-      for (int at = 0; at < evidence.size(); at++) {
-        if (evidence.get(at).carrier().filter(by -> by.estimator() >= FIRST_BY_THE_WAY).isEmpty()) {
-          faultyWays.clear(at);
-        }
-      }
+      faultyWays.and(fourth);
     }
     return faultyWays;
   }
