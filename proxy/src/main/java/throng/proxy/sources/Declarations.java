@@ -28,6 +28,7 @@ final class Declarations {
   private final ListMultimap<Integer, Declared> bySender = ArrayListMultimap.create();
   private final Map<Integer, Boolean> closed = new HashMap<>();
   private final Map<Long, Lost> lostByRun = new HashMap<>();
+  private final long newestOfRequests;
 
   /** An account, and the run that gave it. */
   record Declared(Progress run, Account account) {
@@ -72,6 +73,12 @@ final class Declarations {
 
   Declarations(EpochFacts facts, List<Progress> runs) {
     this.facts = facts;
+    newestOfRequests =
+        runs.stream()
+            .filter(run -> run.origin().request())
+            .mapToLong(run -> tallied(run).newestMillis())
+            .max()
+            .orElse(0);
     for (Progress run : runs) {
       boolean over = isOver(run);
       for (Account account : run.accounts()) {
@@ -159,6 +166,16 @@ final class Declarations {
       }
     }
     return all;
+  }
+
+  /** The time of about the newest row that was tallied of their runs, or of any request beside. */
+  long newestTallied(Accounts some) {
+    return some.all.stream()
+        .mapToLong(
+            each ->
+                each.run.origin().request() ? newestOfRequests : tallied(each.run).newestMillis())
+        .max()
+        .orElse(0);
   }
 
   private long newestOf(Progress run) {

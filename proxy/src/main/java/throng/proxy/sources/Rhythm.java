@@ -120,7 +120,8 @@ public record Rhythm(
     long lost = lostMillis + more;
     // A chance pause must not renew the doubt of an earlier hole, which would then never end.
     long brief = briefMillis + more;
-    long through = untilMillis + facts.carryMillis();
+    // However short the carry, the epoch itself lacks those rows.
+    long through = Math.max(untilMillis + facts.carryMillis(), facts.endMillis());
     return facts.harmless(brief)
         ? new Rhythm(
             newestMillis, doubtMillis, Math.max(suspectMillis, through), lost, brief, samples)

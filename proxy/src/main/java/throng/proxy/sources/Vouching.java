@@ -56,6 +56,9 @@ final class Vouching {
     long rows = accounts.rows();
     rhythm = last.rhythm().after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
+    if (facts.carryMillis() < facts.epochMillis() && !source.declared().closed(last.id())) {
+      judgeLastPause(accounts);
+    }
     lost = rhythm.doubtMillis() > last.rhythm().doubtMillis() ? SourceRule.HOLE : null;
     boolean paused = lost != null && (last.rhythm().known() || hadAnOutage());
     Lost sent = source.declared().lost(accounts);
@@ -73,6 +76,21 @@ final class Vouching {
     long nameless = accounts.sum(Account::nameless);
     if (source.noise().over(Counted.REFUSED, last.id(), nameless, Subject.SLACK, rows)) {
       lose(SourceRule.REFUSED, Math.min(1, (double) nameless / (double) Math.max(1, rows)));
+    }
+  }
+
+  /**
+   * Under so short a carry, a pause that has not ended yet has already cost this epoch its rows.
+   */
+  private void judgeLastPause(Accounts accounts) {
+    long pause =
+        facts.endMillis() - Math.max(newestMillis(), source.declared().newestTallied(accounts));
+    if (wentOn
+        && !shares()
+        && rhythm.known()
+        && pause > rhythm.longestUsualPause()
+        && rhythm.tells(pause)) {
+      rhythm = rhythm.losing(facts, pause, facts.endMillis() - pause);
     }
   }
 

@@ -1,0 +1,29 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.model.ClockSource;
+import throng.model.Coverage;
+import throng.proxy.ProxyCluster;
+
+/** With no carry, phones report once an epoch, and any pause keeps some of them out of that one. */
+class ShortCarryTest extends TwoTowns {
+  /** The last pause ends only in the next epoch. */
+  @ParameterizedTest
+  @CsvSource({"2000, 1500", "6000, 1500", "7500, 2500"})
+  void aPauseMakesItsOwnEpochIncomplete(long fromMillis, long millis) {
+    use(new ProxyCluster(1, 3, 10_000, ClockSource.WALL));
+    build(cluster.feed("east"));
+    scenario.towns.forEach(each -> each.periodMillis = 10_000);
+    settle();
+    run(fromMillis);
+    silence(millis);
+    run(50_000);
+
+    assertNoShortCountIsComplete(east);
+    assertShortAndNumbered();
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+}
