@@ -45,9 +45,6 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** Kafka's shortest session. After so long a stall, other members may have read ahead. */
   private static final long STALL_MILLIS = 6000;
 
-  /** Each transaction ends with so many offsets that hold no record. */
-  private static final int COMMIT_MARKER = 1;
-
   private final Consumer<byte[], byte[]> consumer;
   private final String topic;
   private final Sink sink;
@@ -59,6 +56,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   private final BacklogSkipper backlogs;
   private final Bookmarks bookmarks;
   private final CatchUp catchUp = new CatchUp();
+  private final CommitMarkers markers = new CommitMarkers();
   private final Inflow inflow = new Inflow();
   private final Map<TopicPartition, Partition> held = new HashMap<>();
 
@@ -390,7 +388,7 @@ final class GroupMember implements ConsumerRebalanceListener {
    * many offsets. Nothing tells that from an aborted transaction, or from compaction.
    */
   private void declareGap(Partition partition, long from, long to) {
-    if (to - from > COMMIT_MARKER) {
+    if (!markers.explain(Math.max(0, to - from))) {
       sink.gap(partition.id.partition(), from, to);
     }
   }

@@ -256,4 +256,27 @@ class SkippingTest extends MemberOnATopic {
     assertThat(inGaps).containsOnly(0);
     assertThat(sent).hasSize(900);
   }
+
+  /** Producers that commit together leave their markers side by side. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 30})
+  void norAreThoseOfSeveralProducers(int producers) {
+    compacted = offset -> offset % (3 * producers) >= 2 * producers;
+    run(8000);
+    long[] atFirst = inGaps.clone();
+    run(20_000);
+
+    assertThat(inGaps).isEqualTo(atFirst);
+  }
+
+  @Test
+  void butALoweredOffsetAmongThemIs() {
+    compacted = offset -> offset % 12 >= 8;
+    numberInSecond = offset -> offset - (offset >= 600 && offset < 650 ? 512 : 0);
+    run(4000);
+    long atFirst = inGaps[1];
+    run(6000);
+
+    assertThat(inGaps[1] - atFirst).isGreaterThanOrEqualTo(50);
+  }
 }
