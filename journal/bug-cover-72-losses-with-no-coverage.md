@@ -5,7 +5,7 @@
 | Loss | No number | Marked test |
 |---|---|---|
 | Rows with no phone | In their first epochs, in some later ones, and in all while phones come and go | `BadRowsTest.andTheyHaveACoverage`, `evenIfTheRowsHaveNoPhone` |
-| Rows with no position | Throughout | `BadRowsTest.evenIfTheRowsHaveNoPosition` |
+| Rows with no position | **Fixed** by [keeping their phones](bug-cover-125-what-is-left-of-an-invalid-row.md) | `BadRowsTest.evenIfTheRowsHaveNoPosition`, no longer marked |
 | All rows are late for over five minutes, while phones come and go | Once more have switched off than are excused | `RunsTest.andThenTheirCoverageIsZero` |
 | A feed is dead, and its town's phones leave for another source | From 4% of them, since as many may have entered | `OldLossesTest.andItsCoverageCountsThem` |
 | Some rows are refused while others are shed | Throughout | `ShedBadRowsTest.butOnlyAsFarAsTheyWouldHaveBeenTaken` |

@@ -79,6 +79,37 @@ class SourcesIT {
     assertThat(count(79).get("complete").toString()).isEqualTo("true");
   }
 
+  /** The rows with no id are under 1% of the source's, and 5% of their town's. */
+  @Test
+  void aRowWithNoIdIsMissedWhereItIs() throws Exception {
+    throng = new Installed(home);
+    throng.ok("up", "--dir", DIR, "--clock", "feed");
+    List<String> rows = new ArrayList<>();
+    for (int epoch = 0; epoch < 8; epoch++) {
+      for (int phone = 0; phone < 50_000; phone++) {
+        String row = Crowd.row(phone < 400 ? "NULL" : "p" + phone, Crowd.epoch(epoch));
+        rows.add(phone < 8000 ? row : row.replace(",10.2004,", ",9.8,"));
+      }
+    }
+    feed(rows, "west");
+
+    assertThat(count(7).get("count").asInt()).isBetween(7000, 7600);
+    assertThat(count(7).get("complete").toString()).isEqualTo("false");
+  }
+
+  @Test
+  void soIsOneWithNoPositionInItsOwnEpochWhateverTheFilesOrder() throws Exception {
+    throng = new Installed(home);
+    throng.ok("up", "--dir", DIR, "--clock", "feed");
+    List<String> rows = new ArrayList<>(Crowd.rows(3000, 0, 18));
+    rows.replaceAll(row -> row.contains("5,2027") ? row.replace("45.1004,10.2004", ",") : row);
+    Collections.sort(rows);
+    feed(rows, "west");
+
+    assertThat(count(9).get("count").asInt()).isBetween(2400, 2700);
+    assertThat(count(9).get("complete").toString()).isEqualTo("false");
+  }
+
   /** Each epoch has another eighteenth of the phones. */
   private static List<String> everyThreeMinutes(int from, int to) {
     return IntStream.range(from * Crowd.LARGE, to * Crowd.LARGE)

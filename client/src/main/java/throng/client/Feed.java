@@ -379,6 +379,14 @@ public final class Feed implements AutoCloseable {
     filter.noteInvalid(lat, lon);
   }
 
+  /**
+   * As the forms above, with all that could be read of it. Its phone is then {@linkplain #mark
+   * missing} for a carry, unless another report of it stands.
+   */
+  public void noteInvalid(Remains row) {
+    filter.noteInvalid(row);
+  }
+
   /** Declares reports that the caller passed over, such as a backlog that is too old to count. */
   public void noteSkipped(long reports) {
     filter.noteSkipped(reports);

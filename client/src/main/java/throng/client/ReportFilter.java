@@ -38,6 +38,12 @@ final class ReportFilter {
     return PositionUse.of(session.proxies.boundsAt(epoch), maxError, lat, lon, stated(accuracy));
   }
 
+  /** A position that is not on Earth is no fix. */
+  private PositionUse useOfAny(double lat, double lon, double accuracy) {
+    boolean onEarth = Math.abs(lat) <= 90 && Math.abs(lon) <= 180;
+    return onEarth ? useOf(lat, lon, accuracy, Epochs.NONE) : PositionUse.NO_FIX;
+  }
+
   /** No fix is exact, so an accuracy of 0 states none. */
   private double stated(double accuracy) {
     double usual = defaultAccuracy;
@@ -61,6 +67,31 @@ final class ReportFilter {
     }
   }
 
+  void noteInvalid(Remains row) {
+    long phone = row.phone();
+    double lat = row.lat();
+    double lon = row.lon();
+    PositionUse use = useOfAny(lat, lon, row.accuracy());
+    boolean placed = use != PositionUse.NO_FIX;
+    if (phone == NO_PHONE && placed) {
+      noteInvalid(lat, lon);
+    } else if (phone == NO_PHONE) {
+      noteInvalid();
+    } else if (optedOut.test(phone)) {
+      noteAlive(row.timeMillis());
+    } else if (!placed) {
+      session.accumulator.addMisread(phone, Rows.NO_POSITION, Rows.NO_FIX, 0);
+    } else if (use == PositionUse.WITHHELD) {
+      session.accumulator.addMisread(
+          phone, Rows.NO_POSITION, Rows.rough(lat, lon), Rows.remainder(lat, lon));
+    } else if (serves(lat, lon, Epochs.NONE)) {
+      int word = row.accuracy() > minCell ? CoarseFix.word(row.accuracy()) : Rows.NO_VELOCITY;
+      session.accumulator.addMisread(phone, Rows.units(lat), Rows.units(lon), word);
+    } else {
+      markIfMisread(phone, lat, lon, Epochs.NONE);
+    }
+  }
+
   void noteSkipped(long reports) {
     Preconditions.checkArgument(reports >= 0, "the number of skipped reports is negative");
     if (reports > 0) {
@@ -74,20 +105,24 @@ final class ReportFilter {
     if (optedOut.test(phone)) {
       exclude(tag, timeMillis);
     } else if (phone == NO_PHONE || !Epochs.isTime(epoch)) {
-      noteInvalid();
+      noteInvalid(new Remains(phone, timeMillis, Double.NaN, Double.NaN, Double.NaN));
       refuse(tag, epoch, Verdict.INVALID);
     } else {
       addWithoutPosition(tag, phone, timeMillis, rough, remainder);
     }
   }
 
-  /** The proxies learn only that the source is alive. */
   private void exclude(long tag, long timeMillis) {
+    noteAlive(timeMillis);
+    refuse(tag, epochs.at(timeMillis), Verdict.EXCLUDED);
+  }
+
+  /** Of a phone that has opted out, the proxies learn only that its source is alive. */
+  private void noteAlive(long timeMillis) {
     long epoch = epochs.at(timeMillis);
     if (Epochs.isTime(epoch) && !session.future(epoch)) {
       session.accumulator.addLeftOut(timeMillis);
     }
-    refuse(tag, epoch, Verdict.EXCLUDED);
   }
 
   /**
@@ -109,24 +144,21 @@ final class ReportFilter {
       exclude(tag, timeMillis);
       return null;
     }
-    if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
-      noteInvalid();
+    if (phone == NO_PHONE
+        || !Epochs.isTime(epoch)
+        || !(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
+      noteInvalid(new Remains(phone, timeMillis, lat, lon, accuracy));
       refuse(tag, epoch, Verdict.INVALID);
       return null;
     }
-    boolean valid = phone != NO_PHONE && Epochs.isTime(epoch);
     PositionUse use = useOf(lat, lon, accuracy, epoch);
-    if (valid && use == PositionUse.NO_FIX) {
+    if (use == PositionUse.NO_FIX) {
       addWithoutPosition(tag, phone, timeMillis, Rows.NO_FIX, 0);
       return null;
     }
-    if (!valid || use == PositionUse.NONE) {
-      if (use == PositionUse.NO_FIX) {
-        noteInvalid();
-      } else {
-        noteInvalid(lat, lon);
-      }
-      refuse(tag, epoch, valid ? Verdict.INACCURATE : Verdict.INVALID);
+    if (use == PositionUse.NONE) {
+      noteInvalid(lat, lon);
+      refuse(tag, epoch, Verdict.INACCURATE);
       return null;
     }
     // A cell's point has no speed, so a moving phone is spared the look.
@@ -190,8 +222,7 @@ final class ReportFilter {
       noteInvalid(lat, lon);
       return;
     }
-    boolean onEarth = Math.abs(lat) <= 90 && Math.abs(lon) <= 180;
-    PositionUse use = onEarth ? useOf(lat, lon, accuracy, Epochs.NONE) : PositionUse.NO_FIX;
+    PositionUse use = useOfAny(lat, lon, accuracy);
     ReportAccumulator rows = session.accumulator;
     if (use == PositionUse.NO_FIX) {
       rows.addMark(phone, timeMillis, Rows.NO_POSITION, Rows.NO_FIX, 0);

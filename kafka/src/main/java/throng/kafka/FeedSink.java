@@ -121,8 +121,9 @@ final class FeedSink implements Sink, Rereader.Target {
     RowParser.Parsed parsed = parsed(record);
     listener.onRow(parsed);
     if (!(parsed instanceof RowParser.Valid valid)) {
-      feed.noteInvalid();
-      noteFlaw(record, "is invalid: ", ((RowParser.Invalid) parsed).cause());
+      RowParser.Invalid invalid = (RowParser.Invalid) parsed;
+      feed.noteInvalid(invalid.remains());
+      noteFlaw(record, "is invalid: ", invalid.cause());
       long now = System.currentTimeMillis();
       listener.onVerdict(row, Epochs.NONE, Verdict.INVALID, now, now);
       return NO_TIME;

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.cli.command.Inputs;
 import throng.client.Feed;
+import throng.client.Remains;
 import throng.client.Verdict;
 import throng.client.input.ReportField;
 import throng.client.input.RowParser;
@@ -248,7 +249,7 @@ final class Feeder {
       if (row instanceof RowParser.Valid valid) {
         valid(valid);
       } else if (row instanceof RowParser.Invalid invalid) {
-        invalid(invalid.phone(), invalid.line(), invalid.cause());
+        invalid(invalid);
       }
     }
 
@@ -270,7 +271,7 @@ final class Feeder {
           return;
         }
       }
-      unsent.read(epoch);
+      unsent.read(valid.phoneId(), epoch);
       if (row == null) {
         refuse(number, epoch, Verdict.INACCURATE);
         return;
@@ -295,12 +296,17 @@ final class Feeder {
       outside = true;
     }
 
-    private void invalid(String phone, long line, String cause) {
-      unsent.add();
-      refuse(announce(phone), Epochs.NONE, Verdict.INVALID);
+    private void invalid(RowParser.Invalid row) {
+      long time = row.remains().timeMillis();
+      if (time == Remains.NO_TIME || options.wants(time)) {
+        unsent.add(row.remains(), target.span.get());
+      } else {
+        unsent.addUnwanted(Math.max(options.millisBefore(time), options.millisAfter(time)));
+      }
+      refuse(announce(row.phone()), Epochs.NONE, Verdict.INVALID);
       long invalid = totals.of(Verdict.INVALID);
       if (invalid <= MAX_INVALID_SHOWN) {
-        notes.accept("line " + line + " is invalid: " + cause);
+        notes.accept("line " + row.line() + " is invalid: " + row.cause());
       } else if (invalid == MAX_INVALID_SHOWN + 1) {
         notes.accept("more lines are invalid; --verdicts lists every row");
       }
@@ -333,9 +339,14 @@ final class Feeder {
       replay = feed.parameters().clock() == ClockSource.FEED;
       // Inside a recording, any row could have counted.
       losses = new Losses(replay ? 1 : feed.rules().k());
-      unsent = new UnsentRows(replay, feed.parameters().epochMillis(), feed::noteInvalid);
+      unsent = new UnsentRows(replay, feed.parameters().epochs(), feed::noteInvalid);
       strayRows = new StrayRows(feed.parameters().epochMillis());
-      silences = new Silences(feed.parameters().epochs(), Silences.MAX_PHONES, feed::mark);
+      silences =
+          new Silences(
+              feed.parameters().epochs(),
+              feed.rules().carryMillis(),
+              Silences.MAX_PHONES,
+              feed::mark);
     }
 
     /** Says that the open epoch's rows have been sent. */

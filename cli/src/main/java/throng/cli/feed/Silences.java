@@ -16,8 +16,8 @@ import throng.model.Epochs;
  * does not matter. See {@code journal/bug-feed-53-a-spell-of-wrong-clocks-reads-complete.md}.
  */
 final class Silences {
-  /** At about 200 bytes each, so many take a quarter of the heap. */
-  static final long MAX_PHONES = Runtime.getRuntime().maxMemory() / 800;
+  /** At about 220 bytes each, so many take a quarter of the heap. */
+  static final long MAX_PHONES = Runtime.getRuntime().maxMemory() / 880;
 
   /** Takes a phone that is on at some time, and where it last was. */
   interface Marker {
@@ -26,6 +26,10 @@ final class Silences {
 
   private final Epochs epochs;
   private final long maxPhones;
+
+  /** A phone whose rows are no further apart is in every epoch. */
+  private final long shortMillis;
+
   private final Marker marker;
   private final Long2ObjectMap<Phone> phones = new Long2ObjectOpenHashMap<>();
 
@@ -53,6 +57,18 @@ final class Silences {
 
     double longitude;
     double accuracy;
+
+    /** The time of the last row that was read. */
+    long read = Long.MIN_VALUE;
+
+    /**
+     * The time in its short steps from row to row, less the longest such for each long step. It is
+     * summed in the order of reading, and again in that of time, which a shuffled file needs.
+     */
+    long steadyAsRead;
+
+    long steadySoFar;
+
     boolean queued;
     boolean marked;
 
@@ -68,7 +84,8 @@ final class Silences {
     }
   }
 
-  Silences(Epochs epochs, long maxPhones, Marker marker) {
+  Silences(Epochs epochs, long carryMillis, long maxPhones, Marker marker) {
+    shortMillis = Math.max(carryMillis, epochs.lengthMillis());
     this.epochs = epochs;
     this.maxPhones = maxPhones;
     this.marker = marker;
@@ -79,7 +96,10 @@ final class Silences {
     if (!row.placed() || !Survey.isSampled(row.phone(), thinning)) {
       return;
     }
-    Stays stays = phones.computeIfAbsent(row.phone(), id -> new Phone(row)).stays;
+    Phone phone = phones.computeIfAbsent(row.phone(), id -> new Phone(row));
+    Stays stays = phone.stays;
+    phone.steadyAsRead += steadiness(phone.read, row.timeMillis());
+    phone.read = row.timeMillis();
     if (span.isEmpty() || span.contains(epochs.at(row.timeMillis()))) {
       stays.add(row.timeMillis());
     } else {
@@ -110,6 +130,7 @@ final class Silences {
   void sent(Row row) {
     Phone phone = phones.get(row.phone());
     if (phone != null && row.timeMillis() > phone.heard) {
+      phone.steadySoFar += steadiness(phone.heard, row.timeMillis());
       phone.heard = row.timeMillis();
       if (row.hasPosition()) {
         phone.moveTo(row);
@@ -146,10 +167,17 @@ final class Silences {
     return silent;
   }
 
+  private long steadiness(long last, long time) {
+    long step = last == Long.MIN_VALUE ? 0 : Math.abs(time - last);
+    return step <= shortMillis ? step : -shortMillis;
+  }
+
+  /** A phone that is not steady and has too few rows just reports seldom, as the cluster finds. */
   private boolean isMissing(Phone phone, long time, long carryMillis) {
+    boolean steady = phone.steadyAsRead > 0 || phone.steadySoFar > shortMillis;
     return !Double.isNaN(phone.latitude)
         && Survey.isSampled(phone.id, thinning)
-        && phone.stays.shouldStandAt(time, carryMillis);
+        && (steady ? phone.stays.isOnAt(time) : phone.stays.shouldStandAt(time, carryMillis));
   }
 
   private void mark(Phone phone, long time) {

@@ -27,6 +27,10 @@ final class Stays {
       last = time;
     }
 
+    boolean holds(long time) {
+      return first <= time && time < last;
+    }
+
     long length() {
       return last - first;
     }
@@ -80,15 +84,15 @@ final class Stays {
 
   /**
    * Whether it was on at some time, with rows enough to stand throughout. A wrong clock moves rows,
-   * and leaves their number. A phone that has too few just reports seldom, as the cluster finds.
+   * and leaves their number.
    */
   boolean shouldStandAt(long time, long carryMillis) {
     return stays.stream()
-        .anyMatch(
-            stay ->
-                stay.first <= time
-                    && time < stay.last
-                    && stay.length() <= (stay.rows - 1L) * carryMillis);
+        .anyMatch(stay -> stay.holds(time) && stay.length() <= (stay.rows - 1L) * carryMillis);
+  }
+
+  boolean isOnAt(long time) {
+    return stays.stream().anyMatch(stay -> stay.holds(time));
   }
 
   /** Forgets those that ended before some time, and tells whether none is left. */

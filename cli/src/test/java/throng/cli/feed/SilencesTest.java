@@ -88,6 +88,20 @@ class SilencesTest {
     assertThat(marked.isEmpty()).isTrue();
   }
 
+  /** The hole leaves them with fewer rows than the carry needs. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "10, true", "1, false"})
+  void butNotThoseWithOneLongHole(int from, boolean shuffled) {
+    record((phone, n) -> n >= from && n < 54 ? NO_ROW : n);
+    if (shuffled) {
+      Collections.shuffle(rows, new Random(1));
+    }
+
+    replay();
+
+    assertAllFlawedAreMarked(from + 2, 54);
+  }
+
   @Test
   void aPhoneThatHasLeftTheServiceAreaIsNotMissing() {
     record((phone, n) -> n >= 40 && n < 49 ? NO_ROW : n);
@@ -122,6 +136,7 @@ class SilencesTest {
     Silences silences =
         new Silences(
             EPOCHS,
+            30_000,
             maxPhones,
             (phone, time, latitude, longitude, accuracy) -> {
               assertThat(latitude).isEqualTo(45);

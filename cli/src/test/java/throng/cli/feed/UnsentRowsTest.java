@@ -2,19 +2,52 @@ package throng.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Remains;
+import throng.model.Epochs;
 
 class UnsentRowsTest {
+  private static final Epochs EPOCHS = new Epochs(10_000);
+
   private int declared;
+  private long phone;
+
+  /** One phone of three has no position in any row, and then no time either. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inAFileThatIsSortedByPhoneEachEpochHasItsBadRows(boolean timed) {
+    List<Long> marked = new ArrayList<>();
+    UnsentRows rows = new UnsentRows(true, EPOCHS, row -> marked.add(row.phone()));
+    for (phone = 1; phone <= 3; phone++) {
+      for (long epoch = 100; epoch < 120; epoch++) {
+        long time = timed ? EPOCHS.startMillis(epoch) : Remains.NO_TIME;
+        if (phone == 2) {
+          rows.add(new Remains(phone, time, Double.NaN, Double.NaN, 0), new Span(100, 119));
+        } else {
+          rows.read(phone, epoch);
+        }
+      }
+    }
+
+    for (long epoch = 100; epoch < 120; epoch++) {
+      rows.reach(epoch);
+      assertThat(marked).containsExactly(2L);
+      marked.clear();
+    }
+  }
 
   @Test
   void aReplayDeclaresEachRowInItsOwnEpoch() {
-    UnsentRows rows = new UnsentRows(true, 10_000, () -> declared++);
+    UnsentRows rows = new UnsentRows(true, EPOCHS, row -> declared++);
     for (long epoch : new long[] {7, 9, 9, 8}) {
-      rows.read(epoch);
-      rows.add();
+      rows.read(++phone, epoch);
+      rows.add(Remains.NOTHING, Span.EMPTY);
     }
 
     assertThat(declared).isZero();
@@ -26,12 +59,12 @@ class UnsentRowsTest {
 
   @Test
   void unwantedRowsAreDeclaredOnlyIfTheyAreFarOffAndAmongWantedOnes() {
-    UnsentRows rows = new UnsentRows(false, 10_000, () -> declared++);
+    UnsentRows rows = new UnsentRows(false, EPOCHS, row -> declared++);
     rows.addUnwanted(3_600_000);
-    IntStream.range(0, 200).forEach(row -> rows.read(7));
+    IntStream.range(0, 200).forEach(row -> rows.read(++phone, 7));
     rows.addUnwanted(5000);
     rows.addUnwanted(3_600_000);
-    rows.read(8);
+    rows.read(++phone, 8);
     rows.addUnwanted(3_600_000);
 
     assertThat(declared).isEqualTo(1);
@@ -39,10 +72,10 @@ class UnsentRowsTest {
 
   @Test
   void aShuffledFileHasNothingToDeclare() {
-    UnsentRows rows = new UnsentRows(true, 10_000, () -> declared++);
+    UnsentRows rows = new UnsentRows(true, EPOCHS, row -> declared++);
     Random random = new Random(1);
     for (int row = 0; row < 1000; row++) {
-      rows.read(random.nextInt(20));
+      rows.read(++phone, random.nextInt(20));
       rows.addUnwanted(3_600_000);
     }
     rows.reach(20);
@@ -52,9 +85,9 @@ class UnsentRowsTest {
 
   @Test
   void aLiveFeedDeclaresAtOnce() {
-    UnsentRows rows = new UnsentRows(false, 10_000, () -> declared++);
-    rows.read(7);
-    rows.add();
+    UnsentRows rows = new UnsentRows(false, EPOCHS, row -> declared++);
+    rows.read(++phone, 7);
+    rows.add(Remains.NOTHING, Span.EMPTY);
 
     assertThat(declared).isEqualTo(1);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
+import throng.client.Remains;
 import throng.client.Report;
 import throng.client.ids.IdText;
 import throng.client.ids.InvalidIdException;
@@ -52,7 +53,8 @@ public final class RowParser {
     }
   }
 
-  public record Invalid(String phone, long line, String cause, Flaw flaw) implements Parsed {}
+  public record Invalid(String phone, long line, String cause, Flaw flaw, Remains remains)
+      implements Parsed {}
 
   /** What is wrong with a row. Only one that lacks something is surely no good report. */
   public enum Flaw {
@@ -83,6 +85,10 @@ public final class RowParser {
           IdText.isNoValue(row.text(field).strip()) ? Flaw.LACKING : flaw,
           row.text(field).isBlank() ? field + " is missing" : row.shown(field) + " " + cause);
     }
+  }
+
+  private interface Reading<T> {
+    T read() throws BadRow;
   }
 
   private static final ReportTimes ANY_ZONE = new ReportTimes(ZoneOffset.UTC);
@@ -138,7 +144,34 @@ public final class RowParser {
               measure(row, ReportField.ACCURACY)),
           id);
     } catch (BadRow e) {
-      return new Invalid(phone, row.line(), String.valueOf(e.getMessage()), e.flaw);
+      Remains remains =
+          row.problem() == null ? remains(row, phoneId, cells, index) : Remains.NOTHING;
+      return new Invalid(phone, row.line(), String.valueOf(e.getMessage()), e.flaw, remains);
+    }
+  }
+
+  private Remains remains(
+      Fields row, ToLongFunction<String> phoneId, Cells.@Nullable Lookup cells, int index) {
+    long id = orElse(() -> phoneId(row, row.text(ReportField.PHONE), phoneId), Feed.NO_PHONE);
+    long time = orElse(() -> time(row), Remains.NO_TIME);
+    if (cells != null && orElse(() -> goesByCell(row), true)) {
+      return orElse(
+          () -> new Remains(id, atCell(row, "", time, cells, index)),
+          new Remains(id, time, Double.NaN, Double.NaN, Double.NaN));
+    }
+    return new Remains(
+        id,
+        time,
+        orElse(() -> number(row, ReportField.LAT), Double.NaN),
+        orElse(() -> number(row, ReportField.LON), Double.NaN),
+        orElse(() -> measure(row, ReportField.ACCURACY), Double.NaN));
+  }
+
+  private static <T> T orElse(Reading<T> value, T unread) {
+    try {
+      return value.read();
+    } catch (BadRow e) {
+      return unread;
     }
   }
 

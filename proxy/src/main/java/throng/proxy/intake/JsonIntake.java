@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.Remains;
 import throng.client.Report;
 import throng.client.SharedPoints;
 import throng.client.Verdict;
@@ -390,12 +391,12 @@ public final class JsonIntake implements Admission {
       String problem = row.problem();
       long phone = Feed.NO_PHONE;
       try {
-        phone = report == null ? phone : feed.parsePhone(report.phone());
+        phone = row.valid() ? feed.parsePhone(report.phone()) : feed.phone(report.phone());
       } catch (InvalidIdException e) {
         problem = "phone " + e.getMessage();
       }
-      if (report == null || phone == Feed.NO_PHONE) {
-        feed.noteInvalid();
+      if (!row.valid() || phone == Feed.NO_PHONE) {
+        feed.noteInvalid(new Remains(phone, report));
         answers.set(
             tag, new Answer(null, Verdict.INVALID.kind(), Verdict.INVALID.reason(), problem));
       } else {

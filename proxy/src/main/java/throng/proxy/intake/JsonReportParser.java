@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.client.FeedSource;
+import throng.client.Remains;
 import throng.client.Report;
 import throng.client.input.FlatJson;
 import throng.client.input.ReportField;
@@ -65,11 +67,13 @@ final class JsonReportParser {
     static final Declaration NONE = new Declaration(FeedSource.DEFAULT, null);
   }
 
-  /** A report, unless it is invalid, and what is wrong with it, if anything. */
-  record Row(@Nullable Report report, String problem) {
-    /** An invalid report has no time, and comes first. */
+  /**
+   * A report, and what is wrong with it, if anything. An invalid one has what could be read of it,
+   * and otherwise an empty phone, {@link Remains#NO_TIME} and NaN.
+   */
+  record Row(Report report, boolean valid, String problem) {
     long timeMillis() {
-      return report == null ? Long.MIN_VALUE : report.timeMillis();
+      return report.timeMillis();
     }
   }
 
@@ -296,9 +300,28 @@ final class JsonReportParser {
         boolean impossible =
             Report.impossibleSpeed(report.speed()) || Report.impossibleHeading(report.heading());
         return new Row(
-            report, impossible ? "its speed or heading is impossible, so it counts as still" : "");
+            report,
+            true,
+            impossible ? "its speed or heading is impossible, so it counts as still" : "");
       } catch (IllegalArgumentException e) {
-        return new Row(null, String.valueOf(e.getMessage()));
+        Report remains =
+            new Report(
+                orElse(this::phone, ""),
+                orElse(this::time, Remains.NO_TIME),
+                orElse(() -> number(ReportField.LAT), Double.NaN),
+                orElse(() -> number(ReportField.LON), Double.NaN),
+                Double.NaN,
+                Double.NaN,
+                orElse(() -> number(ReportField.ACCURACY), Double.NaN));
+        return new Row(remains, false, String.valueOf(e.getMessage()));
+      }
+    }
+
+    private static <T> T orElse(Supplier<T> value, T unread) {
+      try {
+        return value.get();
+      } catch (IllegalArgumentException e) {
+        return unread;
       }
     }
 

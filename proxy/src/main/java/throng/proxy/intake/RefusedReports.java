@@ -71,8 +71,8 @@ final class RefusedReports {
     boolean all = true;
     for (Row row : rows) {
       Report report = row.report();
-      long phone = report == null ? Feed.NO_PHONE : feed.phone(report.phone());
-      if (report == null || phone == Feed.NO_PHONE) {
+      long phone = feed.phone(report.phone());
+      if (phone == Feed.NO_PHONE) {
         all = false;
       } else {
         feed.mark(phone, report.timeMillis(), report.lat(), report.lon(), report.accuracy());

@@ -4,6 +4,7 @@ import static throng.model.Completeness.MOST_MISSING;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import throng.client.wire.Account;
 import throng.model.SourceRule;
@@ -68,12 +69,18 @@ final class Causes {
           .map(this::of)
           .forEach(failures::add);
     }
-    Failure marks = ofMarks(count.marked());
-    double most = marks.rule() == SourceRule.NO_FIX ? MOST_MISSING : Subject.SLACK;
-    if (source.over(Counted.FIXLESS, (double) count.marked(), somewhere ? 0 : most, phones)) {
-      failures.add(marks);
-    }
+    ofTooManyMarks(count.marked(), somewhere).ifPresent(failures::add);
     return failures;
+  }
+
+  /** The cause of so many marked phones, if they matter. Every source has a few with no fix. */
+  Optional<Failure> ofTooManyMarks(long marked, boolean somewhere) {
+    Failure marks = ofMarks(marked);
+    double most = marks.rule() == SourceRule.NO_FIX ? MOST_MISSING : Subject.SLACK;
+    return source.over(
+            Counted.FIXLESS, (double) marked, somewhere ? 0 : most, (double) count.phones())
+        ? Optional.of(marks)
+        : Optional.empty();
   }
 
   /** A gap counts no phones. */
@@ -86,7 +93,7 @@ final class Causes {
   }
 
   /** Of so many marked phones. A mark does not say what was wrong with its row. */
-  Failure ofMarks(long marked) {
+  private Failure ofMarks(long marked) {
     long refused = accounts.sum(Account::refused);
     long delayed = accounts.sum(Account::delayed);
     SourceRule rule =

@@ -274,11 +274,17 @@ final class SourceJudge {
     if (subject.over(Counted.REFUSED, nameless, Subject.SLACK, (double) accounts.rows())) {
       failEverywhere(
           SourceRule.REFUSED, Math.min(1, nameless / (double) Math.max(1, accounts.rows())));
+      // They may be the first rows of phones that no table has, and would have stood for a carry.
+      // Rows with a position can seem to have none, if they are tallied an epoch early.
+      if ((held == null || held == SourceRule.REFUSED)
+          && nameless > (double) facts.counts().nameless().total()
+          && accounts.sum(Account::refused) > accounts.sum(Account::skipped)
+          && senders.stream()
+              .anyMatch(each -> each.word.lost == SourceRule.REFUSED && each.word.forNobody())) {
+        hold(SourceRule.REFUSED);
+      }
     }
-    if (subject.over(
-        Counted.FIXLESS, (double) count.nowhere(), MOST_MISSING, (double) count.phones())) {
-      failEverywhere(new Causes(subject).ofMarks(count.nowhere()));
-    }
+    new Causes(subject).ofTooManyMarks(count.nowhere(), false).ifPresent(this::failEverywhere);
     if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
       failEverywhere(SourceRule.MIN_PHONES, Double.NaN);
     }

@@ -161,7 +161,7 @@ class ReportValuesTest {
                 .formatted(PLACE));
 
     assertThat(body.rows())
-        .map(JsonReportParser.Row::report)
+        .map(row -> row.valid() ? row.report() : null)
         .containsExactly(
             new Report("7", 1799169303500L, 45, 10, 10, 90, 8),
             new Report("a", 1799169303100L, 45, 10, 1000, Double.NaN),

@@ -110,9 +110,6 @@ class BadRowsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-72: rows with no position leave no coverage",
-      withExceptions = AssertionError.class)
   void evenIfTheRowsHaveNoPosition() {
     refuseForAWhile(Flaw.NO_PLACE, 30, true);
 

@@ -303,17 +303,18 @@ class RunsTest extends TwoTowns {
   }
 
   @ParameterizedTest
-  @CsvSource({"7200000, 0", "100, 25"})
-  void aMirrorFailsOnlyIfNobodyKnowsWhoseRowsItRefuses(long lagMillis, int spoiledPercent) {
+  @CsvSource({"7200000, 0, true", "100, 25, true", "100, 25, false"})
+  void aMirrorFailsOnlyIfNobodyKnowsWhoseRowsItRefuses(
+      long lagMillis, int spoiledPercent, boolean named) {
     start(cluster.feed("east"));
     Town mirror = town(Town.EAST, PHONES / 2, cluster.feed("mirror"));
     mirror.lagMillis = -100;
     settle();
     mirror.lagMillis = lagMillis;
-    mirror.spoil = Flaw.NO_PLACE;
+    mirror.spoil = good -> Flaw.NO_PLACE.apply(named ? good : Flaw.NO_PHONE.apply(good));
     mirror.spoiledPercent = spoiledPercent;
     run(90_000);
-    assertThat(failed("mirror").contains(SourceRule.REFUSED)).isEqualTo(spoiledPercent > 0);
+    assertThat(failed("mirror").contains(SourceRule.REFUSED)).isEqualTo(!named);
     assertThat(failed("east")).isEmpty();
     close(mirror);
     run(12_000);

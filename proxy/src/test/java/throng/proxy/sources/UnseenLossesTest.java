@@ -134,7 +134,7 @@ class UnseenLossesTest {
       }
     },
     /** In the twin, the phones of those rows are somewhere else. */
-    A_FEW_ROWS_WITH_NO_POSITION_ARE_ALL_FROM_ONE_TOWN {
+    A_FEW_ROWS_WITH_NEITHER_PHONE_NOR_POSITION_ARE_ALL_FROM_ONE_TOWN {
       @Override
       void tell(TwoTowns towns, IntConsumer remove) {
         towns.build(null);
@@ -142,7 +142,7 @@ class UnseenLossesTest {
         towns.east.phones = 30;
         remove.accept(30);
         Town garbled = new Town(Town.EAST, 30, towns.west.feed);
-        garbled.spoil = Flaw.NO_PLACE;
+        garbled.spoil = each -> Flaw.NO_PHONE.apply(Flaw.NO_PLACE.apply(each));
         runWith(garbled, towns, 160);
       }
     },

@@ -1,0 +1,59 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.client.Report;
+import throng.model.Coverage;
+import throng.proxy.ProxyCluster;
+
+/** A row that can't be counted is missed for as long as it would have stood. */
+class InvalidFirstRowsTest extends TwoTowns {
+  /** They are 1.5% of their source, and 12% of their town. */
+  @Test
+  void phonesThatNeverHadAPositionMayAllBeInOneTown() {
+    west = town(Town.WEST, 7 * PHONES / 2, cluster.feed("city"));
+    east = town(Town.EAST, PHONES / 2, west.feed);
+    east.spoil = Flaw.NO_PLACE;
+    east.spoiledPercent = 12;
+    run(90_000);
+
+    assertNoShortCountIsComplete(east);
+  }
+
+  /** A tenth more phones arrive, and only their second reports can be read. */
+  @ParameterizedTest
+  @CsvSource({"true, false, true", "true, true, false", "false, false, true", "false, true, true"})
+  void aBurstOfThemIsNotForgottenAtOnce(boolean named, boolean placed, boolean timed) {
+    use(ProxyCluster.withCarry(600_000, 30, Long.MAX_VALUE));
+    west = town(Town.WEST, PHONES, cluster.feed("city"));
+    west.periodMillis = 300_000;
+    run(600_000);
+    settle();
+    east = town(Town.WEST + 1e-5, PHONES / 10, west.feed);
+    east.spoiledPercent = 101;
+    east.spoil =
+        good ->
+            new Report(
+                named ? good.phone() : "NULL",
+                timed ? good.timeMillis() : Long.MAX_VALUE,
+                placed ? good.lat() : Double.NaN,
+                good.lon(),
+                0,
+                0);
+    run(20_000);
+    east.feed = null;
+    run(280_000);
+
+    assertThat(sinceEverywhere())
+        .filteredOn(each -> each.counted() < 1 - DOUBT)
+        .hasSizeGreaterThan(10)
+        .noneMatch(Scenario.Reading::whole);
+    east.spoiledPercent = 0;
+    east.feed = west.feed;
+    run(named ? 60_000 : 400_000);
+    assertThat(scenario.everywhere(newest()).said()).isEqualTo(Coverage.COMPLETE);
+  }
+}
