@@ -1,6 +1,6 @@
 # cover-122: `false` for a carry after a feed was cut off
 
-**Found by** the release's fault runs, on one of four new seeds. **It is open, and has no marked test.** No short count reads `true` in it.
+**Found by** the release's fault runs, on one of four new seeds. **Fixed** after 0.7.0; the last section has the cause. No short count reads `true` in it.
 
     ./throng chaos --seed 41102 --proxies 5
 
@@ -27,3 +27,19 @@ Nothing else was broken in that run: 123 million reports were counted, 13,142 an
 `chaos --seed 41202 --full-size` failed in the same way, with flows off: three areas read `false` for the one epoch in which the leader was killed at its freeze, the eighth of its faults.
 Again nothing else was broken, in 13,028 answers, and the slowest report took 12.7 s. So **both of the release's full-size seeds failed**, where seed 31101 had passed at 167f310d4.
 [cover-121](bug-cover-121-the-last-phones-of-a-returning-feed.md), which excuses fewer missing phones, came between them, and is the first suspect. No run has tested that.
+
+## The cause, and the fix
+
+A model reviewed the rule, and ran the real `Judgement` on the full-size load's tile counts. The killed leader and cover-121 were innocent. Both cases were the checker's unruly feed, whose phones are all over the map though it is said to serve one corner.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Full size | A tile with too many lapsed phones is followed once they no longer show. It was then stated as `UNKNOWN`, which any area around it takes on, where a number is weighed. So *fewer* lapsed phones made the city `false`, under 12 of 80 secrets. | Its held-back number is stated, and weighed like any other. |
+| Seed 41102 | A source that lacks over 1% is short wherever missing phones show. With about 130 they show, now and then, only in the whole service area. | Such ground is cut to the source's declared area. So is that of undeclared marks, and of a town that was found by its thin ground. |
+
+**Tests.** `SmallFaultsTest`, under 40 secrets. With 100 and 130 lapsed phones the city read `false`, and with 50 and 300 it did not. All three sizes of the second case failed too.
+
+**Cost.** Storage sees a followed tile's lapsed phones from about 80, with a patch's usual noise. It saw the tile's state before.
+Outside a source's declared area, its missing phones make an area `false` only by their share.
+
+

@@ -41,7 +41,12 @@ public record ShortTown(
      */
     LOST,
     /** They were there before an upgrade, and nobody knows who sent them. It is {@code null}. */
-    INHERITED
+    INHERITED,
+    /**
+     * A replaced run's are running out, and it is not awaited yet. This only notes how many it
+     * kept. From cluster version 8.
+     */
+    NOTED
   }
 
   /** Of a ledger that names no sources, and whose last epoch had so many phones. */

@@ -6,18 +6,24 @@ import static throng.proxy.sources.Shortfall.ALL_SOURCES;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
+import throng.model.Build;
+import throng.model.CatalogPart;
 import throng.model.Completeness;
 import throng.model.Completeness.State;
+import throng.model.Exclusion;
 import throng.model.SourceRule;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
@@ -53,6 +59,10 @@ final class ShortTowns {
   private final @Nullable Census census;
   private final Supplier<PatchSums> had;
   private final Supplier<Layer> withMarked;
+
+  /** The ground that is excluded now, by the slot since which it is. */
+  private final Supplier<Map<Long, Set<PatchId>>> excluded = Suppliers.memoize(this::findExcluded);
+
   private Map<Key, ShortTown> towns = new LinkedHashMap<>();
 
   private record Key(String source, Kind kind, PatchId patch) {}
@@ -94,6 +104,7 @@ final class ShortTowns {
     memory.townsIn(facts).forEach(this::keep);
     for (SourceJudge source : sources) {
       source.writeOffs().forEach(each -> find(source, each));
+      note(source);
     }
     if (towns.size() > MOST) {
       towns.entrySet().removeIf(each -> !isShort(each.getKey().patch, each.getValue()));
@@ -116,6 +127,10 @@ final class ShortTowns {
     if (!name.isEmpty() && (source == null || !source.subject.before().listed())) {
       return;
     }
+    if (town.kind() == Kind.NOTED) {
+      town.patch(patches).ifPresent(patch -> await(patch, town));
+      return;
+    }
     double drift =
         town.kind() == Kind.DOUBTED ? Fall.drift(facts.millisSince(facts.previous())) : 0;
     double least = town.least() - drift * town.due();
@@ -125,7 +140,7 @@ final class ShortTowns {
             && source != null
             && facts.countOf(source.subject.number()).phones() > 0;
     town.patch(patches)
-        .filter(patch -> !hasEmptied(patch, town))
+        .filter(patch -> !hasEmptied(patch, town) && !isExcluded(patch, town))
         .ifPresent(
             patch -> {
               long since = town.reachedMillis() > 0 ? town.reachedMillis() : facts.endMillis();
@@ -141,6 +156,53 @@ final class ShortTowns {
                 // Those that made up its number may only be passing through.
                 await(patch, next.asDoubted());
               }
+            });
+  }
+
+  private Map<Long, Set<PatchId>> findExcluded() {
+    long slot = facts.parameters().epochs().slot(facts.epoch());
+    return facts.catalog().get(CatalogPart.EXCLUSIONS).stream()
+        .filter(each -> each.holdsIn(slot))
+        .collect(
+            Collectors.toMap(
+                Exclusion::fromSlot,
+                each -> DeclaredArea.footprint(each.shape(), patches),
+                Sets::union));
+  }
+
+  /** Its phones are in no patch any more, so it can't have its number again. */
+  private boolean isExcluded(PatchId patch, ShortTown town) {
+    long last = facts.parameters().epochs().slot(facts.previous());
+    return excluded.get().entrySet().stream()
+        .anyMatch(
+            each ->
+                (town.kind() == Kind.INHERITED || each.getKey() > last)
+                    && patch.within(each.getValue()));
+  }
+
+  /**
+   * Notes how many phones a town has from other runs when a replaced one's begin to run out. Its
+   * train may have left by the time that those are given up.
+   */
+  private void note(SourceJudge source) {
+    boolean handsOver =
+        !source.those(each -> each.replaced() && !each.forgotten()).isEmpty()
+            && facts.carryMillis() <= EpochFacts.WATCH_MILLIS
+            && facts.inVersion(Build.VERSION_8)
+            && !facts.shed();
+    if (!handsOver) {
+      towns.keySet().removeIf(key -> key.kind == Kind.NOTED && key.source.equals(source.name()));
+      return;
+    }
+    ExactSums stale = new ExactSums(patches, grounds.of(source.name(), Group.REPLACED).standing());
+    Layer others = stale.map(phones -> -phones).holdWith(grounds.held());
+    missed(source, Group.REPLACED)
+        .forEach(
+            (patch, dent) -> {
+              double kept = others.faint(patch);
+              towns.putIfAbsent(
+                  new Key(source.name(), Kind.NOTED, patch),
+                  town(source.name(), Kind.NOTED, patch, 0, 0, kept + dent, kept));
             });
   }
 
@@ -168,6 +230,9 @@ final class ShortTowns {
 
   /** One that has the least may still be filling, unless it has all that are due. */
   private boolean isShort(PatchId patch, ShortTown town) {
+    if (town.kind() == Kind.NOTED) {
+      return false;
+    }
     return town.reachedMillis() == 0
         || (facts.endMillis() < town.reachedMillis() + facts.watchMillis()
             && now(patch) < (1 - MOST_MISSING) * town.due() - patches.noise().floor() / 3);
@@ -226,21 +291,28 @@ final class ShortTowns {
     boolean ofSource = inTowns > Subject.SLACK * (double) source.subject.heldPhones();
     for (PatchId patch : ground) {
       double dent = dents.of(patch);
+      ShortTown noted = towns.get(new Key(source.name(), Kind.NOTED, patch));
+      if (noted != null && hasEmptied(patch, noted)) {
+        continue;
+      }
+      double kept = Math.max(now(patch), noted == null ? 0 : noted.kept());
       double due = now(patch) + dent;
       boolean many = ofSource || dent > Fall.drift(EpochFacts.WATCH_MILLIS) * due;
       boolean lost =
           (writeOff.killed() && group != null && many)
-              || (writeOff.replaced() && alone && isDeserted(patch, dent));
+              || (writeOff.replaced() && alone && dent > DESERTED * (dent + kept));
       double slack = Math.max(patches.noise().floor() / 3, Math.min(Fall.LARGE, allowed) * due);
       Kind kind = lost ? Kind.LOST : Kind.DOUBTED;
       double known = group == null || group == Group.FORMER ? 0 : dent;
-      await(patch, town(source.name(), kind, patch, due - Math.min(slack, dent / 2), known, due));
+      await(
+          patch,
+          town(source.name(), kind, patch, due - Math.min(slack, dent / 2), known, due, kept));
     }
   }
 
   /**
    * Each patch's number less its gains, and less all that were too thin to place within its
-   * parents.
+   * parents. Those don't explain a far greater fall than its parent's.
    */
   private PatchSums beforeSurge() {
     PatchSums gains = gains();
@@ -254,17 +326,16 @@ final class ShortTowns {
                       .skip(1)
                       .mapToDouble(each -> Math.max(0, gains.of(each) - placed.of(each)))
                       .sum();
-              calm.put(key, phones - gains.of(key) - thin);
+              double own = phones - gains.of(key);
+              double withParent = now(key.parent()) / Math.max(1, had.get().of(key.parent()));
+              double least = Math.min(own, (1 - Fall.LARGE) * withParent * phones);
+              calm.put(key, Math.max(own - thin, least));
             });
     return calm;
   }
 
   private PatchSums gains() {
     return census == null ? patches.empty() : census.gained(patches);
-  }
-
-  private boolean isDeserted(PatchId patch, double dent) {
-    return dent > DESERTED * (dent + now(patch));
   }
 
   /** By how many of a group's missing phones each patch is short. */
@@ -345,33 +416,39 @@ final class ShortTowns {
   }
 
   private ShortTown town(
-      String source, Kind kind, PatchId patch, double least, double lacking, double due) {
+      String source,
+      Kind kind,
+      PatchId patch,
+      double least,
+      double lacking,
+      double due,
+      double kept) {
     return ShortTown.in(
-        patches.grid(),
-        patch.level(),
-        patches.box(patch),
-        source,
-        kind,
-        least,
-        lacking,
-        due,
-        now(patch));
+        patches.grid(), patch.level(), patches.box(patch), source, kind, least, lacking, due, kept);
   }
 
   /** Awaits those of a level in their parents, which must gain as many phones. */
   private void mergeUp(PatchLevel level) {
     Map<Key, Double> gains = new LinkedHashMap<>();
+    Map<Key, Double> beyondCensus = new HashMap<>();
     towns.forEach(
         (key, town) -> {
           PatchId patch = key.patch.level() == level ? key.patch.parent() : key.patch;
           double gain = Math.max(0, town.least() - now(key.patch));
-          gains.merge(new Key(key.source, key.kind, patch), gain, Double::sum);
+          Key merged = new Key(key.source, key.kind, patch);
+          gains.merge(merged, gain, Double::sum);
+          beyondCensus.merge(
+              merged, Math.max(0, town.least() - had.get().of(key.patch)), Double::sum);
         });
     towns = new LinkedHashMap<>();
     gains.forEach(
         (key, gain) -> {
-          double due = now(key.patch) + gain;
-          towns.put(key, town(key.source, key.kind, key.patch, due, 0, due));
+          // Under shedding, those that lack phones by chance are beside others that have as many
+          // more.
+          double most =
+              mostHad(key.patch) + beyondCensus.getOrDefault(key, 0.0) - patches.noise().floor();
+          double due = Math.min(now(key.patch) + gain, facts.shed() ? most : Double.MAX_VALUE);
+          towns.put(key, town(key.source, key.kind, key.patch, due, 0, due, now(key.patch)));
         });
   }
 

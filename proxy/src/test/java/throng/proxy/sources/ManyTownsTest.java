@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.client.wire.Shedding;
@@ -64,14 +65,37 @@ class ManyTownsTest {
     assertThat(judge(back.memory(), 33, tiles, 1200).memory().towns()).isEmpty();
   }
 
+  /** While phones are shed, every other tile has a fifth too few by chance, and is awaited. */
+  @Test
+  void theirSquaresAreNotAwaitedAtMoreThanTheyEverHad() {
+    int tiles = 6 * Completeness.MAX_TILES;
+    Census census = judge(SourceMemory.NONE, 1, tiles, 1000).memory().census();
+    List<ShortTown> towns =
+        IntStream.range(0, tiles / 2).mapToObj(at -> awaited(2 * at).with("", 900, 0)).toList();
+    SourceMemory memory =
+        new SourceMemory(
+            List.of(), List.of(), List.of(), 0, List.of(), List.of(), census, towns, List.of());
+
+    Judgement shed = judge(memory, 2, tiles, tile -> tile % 2 == 0 ? 400 : 600, Shedding.ALL / 2);
+    Judgement later = judge(shed.memory(), 3, tiles, 1000);
+
+    assertThat(shed.memory().towns()).isNotEmpty();
+    assertThat(later.completeness().squares()).isEmpty();
+  }
+
   private ShortTown awaited(int tile) {
     return ShortTown.in(
         grid, PatchLevel.TILE, grid.servedTileBox(tile), "", Kind.LOST, 980, 0, 1000, 500);
   }
 
   private Judgement judge(SourceMemory memory, long epoch, int tiles, int phonesOfEach) {
+    return judge(memory, epoch, tiles, tile -> phonesOfEach, Shedding.ALL);
+  }
+
+  private Judgement judge(
+      SourceMemory memory, long epoch, int tiles, IntUnaryOperator phones, int admitted) {
     int[] ids = IntStream.range(0, tiles).toArray();
-    TileCounts present = new TileCounts(ids, IntStream.of(ids).map(id -> phonesOfEach).toArray());
+    TileCounts present = new TileCounts(ids, IntStream.of(ids).map(phones).toArray());
     Catalog catalog =
         new Catalog(1, List.of(), List.of(), List.of(), List.of())
             .with(CatalogPart.CLUSTER_VERSION, Build.VERSION_7);
@@ -82,8 +106,8 @@ class ManyTownsTest {
             parameters,
             parameters.initialRules(),
             catalog,
-            Shedding.ALL,
-            Shedding.ALL,
+            admitted,
+            admitted,
             false,
             List.of(),
             ScanCounts.NONE,

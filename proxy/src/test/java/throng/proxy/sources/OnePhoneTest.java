@@ -119,16 +119,7 @@ class OnePhoneTest {
     Run old = world.start("city").with(TOWN, 9000).with(FAR, 1000).with(HERE, 400);
     move(old.standing, moved);
     world.live(3);
-    old.closed = closes;
-    world.live(1);
-    old.sends = false;
-    Run next = world.start("city");
-    old.pass(next, TOWN, 9000);
-    old.pass(next, FAR, 1000 - moved);
-    old.pass(next, HERE, moved);
-    world.live(2);
-    old.die();
-    world.live(5);
+    world.deploy(old, closes, HERE, 400);
   }
 
   private static void marks(TileWorld world, int moved) {

@@ -203,9 +203,6 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-94: the end of a thin surge hides a town in its square",
-      withExceptions = AssertionError.class)
   void norDoesItHideATown() {
     assertThat(afterAThinSurge(true)).isNotEqualTo(Coverage.COMPLETE);
   }
@@ -296,23 +293,28 @@ class ShortTownsTest extends TwoTowns {
 
   /** The rest are gone before the run can be forgotten. */
   @Test
-  @ExpectedToFail(
-      value = "cover-94: a town that empties within a minute of a deploy stays false",
-      withExceptions = AssertionError.class)
   void norIsAStationWhoseTrainLeavesAtOnce() {
+    assertThat(afterTheTrainHasLeft(true)).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void norOneWhoseRunIsKilled() {
+    assertThat(afterTheTrainHasLeft(false)).isEqualTo(Coverage.COMPLETE);
+  }
+
+  private Coverage afterTheTrainHasLeft(boolean closes) {
     use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.01), Long.MAX_VALUE));
     west = town(Town.WEST, 26_000, runOf("city"));
     east = town(10.15, 3000, west.feed);
     settle();
-    close(west);
+    stop(west, closes);
     east.phones -= 240;
     comeBack(runOf("city"), 0);
     run(20_000);
     east.phones = 0;
     run(90_000);
     unseen = epochsSinceFault();
-
-    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+    return now(east).said();
   }
 
   @Test

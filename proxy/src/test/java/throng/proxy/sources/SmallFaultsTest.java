@@ -6,8 +6,10 @@ import static throng.proxy.sources.TileWorld.tile;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Box;
 import throng.model.Coverage;
 import throng.proxy.sources.TileWorld.Run;
@@ -54,6 +56,37 @@ class SmallFaultsTest {
 
       assertThat(world.readings(CITY, 4)).containsOnly(Coverage.COMPLETE);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-132: a village's nameless rows make any area around it false",
+      withExceptions = AssertionError.class)
+  void soDoItsNamelessRows() {
+    assertCompleteAfterAVillagesFault(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-132: a village that is awaited makes any area around it null",
+      withExceptions = AssertionError.class)
+  void andThoseThatSwitchOffInADeploy() {
+    assertCompleteAfterAVillagesFault(false);
+  }
+
+  /** It is of about a thousandth of the city. */
+  private static void assertCompleteAfterAVillagesFault(boolean nameless) {
+    TileWorld world = new TileWorld(1);
+    Run run = city(world).with(VILLAGE, 3000);
+    world.live(4);
+    if (nameless) {
+      run.nameless.add(VILLAGE, 400);
+      world.live(1);
+    } else {
+      world.deploy(run, true, VILLAGE, 400);
+    }
+
+    assertThat(world.readings(CITY, 0)).last().isEqualTo(Coverage.COMPLETE);
   }
 
   private static Run city(TileWorld world) {

@@ -137,6 +137,23 @@ final class TileWorld {
     catalog = catalog.withSource(catalog.source(source).orElseThrow().withArea(area));
   }
 
+  /**
+   * Replaces a run with one that lacks some phones of a tile, and lives until those are given up.
+   */
+  Run deploy(Run old, boolean closes, int tile, int lacking) {
+    old.closed = closes;
+    live(1);
+    old.sends = false;
+    Run next = start(old.origin.source());
+    for (int each : List.copyOf(old.standing.elementSet())) {
+      old.pass(next, each, old.standing.count(each) - (each == tile ? lacking : 0));
+    }
+    live(2);
+    old.die();
+    live(5);
+    return next;
+  }
+
   /** What an area of whole tiles read in each epoch from one on. */
   List<Coverage> readings(Box area, int from) {
     PatchCover cover = new PatchCover(GRID, box -> Scenario.shareOf(box, area));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,9 @@ import throng.model.Build;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Coverage;
+import throng.model.Epochs;
+import throng.model.Exclusion;
+import throng.model.Place;
 import throng.model.Source;
 import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
@@ -105,6 +109,21 @@ class UpgradesTest extends TwoTowns {
     run(200_000);
 
     assertThat(now(east).whole()).isFalse();
+  }
+
+  @Test
+  void butNotOneThatAnExclusionEmpties() throws IOException {
+    takeOver("running");
+    long slot = cluster.parameters.epochs().slot(newest().epoch()) + 1;
+    String outline = "POLYGON((10.014 45, 10.016 45, 10.016 45.001, 10.014 45.001, 10.014 45))";
+    Exclusion hamlet = new Exclusion(1, "east", outline, slot, Place.FOREVER);
+    change(catalog -> catalog.with(CatalogPart.EXCLUSIONS, List.of(hamlet)));
+    run(slot * Epochs.SLOT_MILLIS + 20_000 - cluster.world.nowMillis());
+    finish();
+    run(100_000);
+    unseen = epochsSinceFault();
+
+    assertThat(scenario.everywhere(newest()).said()).isEqualTo(Coverage.COMPLETE);
   }
 
   /** The proxies go on from what release 0.6.0 remembered of the source. */
