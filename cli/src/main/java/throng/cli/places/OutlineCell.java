@@ -13,6 +13,8 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBReader;
 import org.locationtech.jts.io.WKTReader;
+import throng.client.ids.IdText;
+import throng.client.input.ReportField;
 import throng.index.area.GeoJson;
 import throng.model.Json;
 
@@ -36,6 +38,35 @@ final class OutlineCell {
       Pattern.compile(
           "(?i:(?:\\\\x|0x)?[0-9a-f]*(?:010[36]000000|00000003e[be])[0-9a-f]{100,})"
               + "|AQ[MY]AA[A-Za-z0-9+/]{90,}=*");
+
+  /** Bytes as Python, PostgreSQL or JavaScript print them. */
+  private static final Pattern BYTES =
+      Pattern.compile("(?:\\\\(?:x00|000|u0000)){3}|\\x00{3}|\\b1[, ]+[36](?:[, ]+0){3}[, ]+\\d");
+
+  /** The words of a column's name that say it holds an outline, or a box around one. */
+  private static final Pattern OF_OUTLINE =
+      Pattern.compile(
+          "\\b(e?wk[bt]|(the|st ?as)?geom\\w*|geog|geography|(geo)?shape|(geo|topo)json|[kg]ml|(multi)?poly(gon|line)?s?"
+              + "|outline|boundary|footprint|perimeter|geofence|rings|b(ounding)? ?box|bounds|extent|envelope)\\b");
+
+  private static final Pattern ABOUT_OUTLINE =
+      Pattern.compile(
+          "\\b(id|name|type|source|url|date|area|len|leng|length|st(area|length)|notes?|status|colou?r)\\b");
+
+  /** No outline is shorter, in any notation. */
+  private static final int FEWEST_CHARS = 16;
+
+  /** What an export leaves of an outline. */
+  private static final Pattern STUB = Pattern.compile("(?i)polygon|blob|binary|object");
+
+  private static final Pattern ONE_POINT =
+      Pattern.compile("\\D{0,12}(\\d++([.,]\\d++)?\\D{0,12}){1,2}");
+
+  /** A column that gives a place's size, by a name that is not read. */
+  private static final Pattern OF_EXTENT =
+      Pattern.compile(
+          "(bbox )?((min|max) ?(lat|latitude|lon|lng|longitude|x|y)|(lat|latitude|lon|lng|longitude|x|y) ?(min|max))"
+              + "|(diameter|buffer)( \\w+)?|\\w+ radius( \\w+)?");
 
   private static final Pattern DEGREES = Pattern.compile("\\d\\.\\d{3}");
 
@@ -70,10 +101,24 @@ final class OutlineCell {
     }
     if (OTHER.matcher(cell).matches()
         || WRAPPED_WKB.matcher(cell).matches()
+        || BYTES.matcher(cell).find()
         || DEGREES.matcher(cell).results().count() >= FEWEST_DEGREES) {
       throw new IllegalArgumentException("it is not WKT, WKB or GeoJSON");
     }
     return Optional.empty();
+  }
+
+  /** Whether a cell that {@link #read} finds nothing in is, by its column, a place's extent. */
+  static boolean mayHoldExtent(String column, String cell) {
+    if (IdText.isNoValue(cell)) {
+      return false;
+    }
+    String name = String.join(" ", ReportField.words(column));
+    return OF_EXTENT.matcher(name).matches()
+        || (OF_OUTLINE.matcher(name).find()
+            && !ABOUT_OUTLINE.matcher(name).find()
+            && (STUB.matcher(cell).find()
+                || (cell.length() >= FEWEST_CHARS && !ONE_POINT.matcher(cell).matches())));
   }
 
   private static Optional<JsonNode> inDegrees(Geometry shape, int srid) {

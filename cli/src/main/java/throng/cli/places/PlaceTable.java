@@ -154,9 +154,17 @@ final class PlaceTable {
     String lon = first(LONGITUDES, stop.cells());
     String lat = first(LATITUDES, stop.cells());
     List<JsonNode> shapes = new ArrayList<>();
+    List<String> unread = new ArrayList<>();
     for (Map.Entry<String, JsonNode> cell : stop.cells().properties()) {
       try {
-        OutlineCell.read(cell.getValue().asText()).ifPresent(shapes::add);
+        String text = cell.getValue().asText();
+        Optional<JsonNode> shape = OutlineCell.read(text);
+        shape.ifPresent(shapes::add);
+        if (shape.isEmpty()
+            && !isRead(cell.getKey())
+            && OutlineCell.mayHoldExtent(cell.getKey(), text)) {
+          unread.add(cell.getKey());
+        }
       } catch (IllegalArgumentException e) {
         faults.accept(
             "%s: %s holds an outline, but %s"
@@ -169,6 +177,12 @@ final class PlaceTable {
             .filter(each -> !each.path("type").asText().equals("Point"))
             .distinct()
             .toList();
+    if (outlines.isEmpty() && !unread.isEmpty()) {
+      faults.accept(
+          "%s: %s may hold an outline or a size, in a form that is not read; give it as WKT or as 'radius', or remove that column"
+              .formatted(stop.line(), unread.get(0)));
+      return Optional.empty();
+    }
     Coordinate position = stop.position();
     if (position != null) {
       shapes.add(0, OutlineCell.point(position.x, position.y));

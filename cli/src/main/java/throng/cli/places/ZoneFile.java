@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.strtree.STRtree;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -27,6 +29,7 @@ import throng.cli.command.Inputs;
 import throng.index.area.AreaException;
 import throng.index.area.GeoJson;
 import throng.index.area.ZoneLocator;
+import throng.model.Bounds;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Wgs84;
@@ -58,6 +61,7 @@ public final class ZoneFile {
 
   private final Path file;
   private final Consumer<String> notes;
+  private final Map<String, JsonNode> features = new LinkedHashMap<>();
   private final List<Drawn> drawn = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
 
@@ -74,27 +78,52 @@ public final class ZoneFile {
       throws IOException {
     ZoneFile reader = new ZoneFile(file, notes);
     reader.add("", Inputs.json(file, Inputs.document(file)));
+    reader.draw();
     reader.requireNoFault();
     return reader.zoning(parameters);
   }
 
   private void add(String path, JsonNode json) {
     String field = path.isEmpty() ? "zones" : path;
+    if (!json.has("features")) {
+      features.put(field, json);
+      return;
+    }
+    try {
+      List<JsonNode> inner = GeoJson.features(json, field);
+      for (int i = 0; i < inner.size(); i++) {
+        add((path.isEmpty() ? "" : path + ".") + "features[" + i + "]", inner.get(i));
+      }
+    } catch (AreaException e) {
+      faults.add(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void draw() {
+    List<JsonNode> unnamed = features.values().stream().filter(ZoneFile::isUnnamed).toList();
+    Optional<String> ofIds = ZoneIds.property(file, unnamed);
+    ofIds.ifPresent(name -> notes.accept("the zones' ids are their property '" + name + "'"));
+    features.forEach((field, json) -> draw(field, json, ofIds));
+  }
+
+  private static boolean isUnnamed(JsonNode feature) {
+    return feature.path("properties").properties().stream()
+        .noneMatch(
+            each ->
+                each.getKey().matches("(?i)\\s*(id|name)\\s*")
+                    && !each.getValue().asText("").isBlank());
+  }
+
+  private void draw(String field, JsonNode json, Optional<String> ofIds) {
     String id = "";
     try {
-      if (json.has("features")) {
-        List<JsonNode> features = GeoJson.features(json, field);
-        for (int i = 0; i < features.size(); i++) {
-          add((path.isEmpty() ? "" : path + ".") + "features[" + i + "]", features.get(i));
-        }
-        return;
-      }
       JsonNode properties = json.path("properties");
       String at = field + ".properties";
       // A Feature's own id comes last, since many programs write its row's number there.
       id =
           text(properties, "id", at)
               .or(() -> text(properties, "name", at))
+              .or(() -> ofIds.flatMap(name -> text(properties, name.strip(), at)))
               .or(() -> text(json, "id", field))
               .orElseThrow(() -> AreaException.invalid(at, "needs an 'id'" + others(properties)));
       String group = text(properties, "group", at).orElse("");
@@ -160,15 +189,33 @@ public final class ZoneFile {
                 .mapToObj(i -> zone(inside.get(i), shapes.get(i).toText()))
                 .toList());
     ZoneLocator locator = new ZoneLocator(parameters.grid(parameters.initialRules()), zoning);
+    Bounds bounds = parameters.bounds();
+    Envelope served = new Envelope(bounds.west(), bounds.east(), bounds.south(), bounds.north());
+    List<Zone> kept = new ArrayList<>();
+    List<String> touching = new ArrayList<>();
     for (int i = 0; i < inside.size(); i++) {
-      if (!locator.hasCell(i + 1)) {
+      Drawn zone = inside.get(i);
+      if (locator.hasCell(i + 1)) {
+        kept.add(zoning.zones().get(i));
+      } else if (!served.covers(zone.shape.getEnvelopeInternal())) {
+        touching.add(zone.id);
+      } else {
         faults.add(
             "%s holds the middle of no cell, and cells are %d m wide; join it to a neighbour"
-                .formatted(inside.get(i).name(), parameters.minCell()));
+                .formatted(zone.name(), parameters.minCell()));
       }
     }
     requireNoFault();
-    return zoning;
+    checkArgument(!kept.isEmpty(), "%s: its zones only touch the service area", file);
+    if (!touching.isEmpty()) {
+      notes.accept(
+          "left out %d of %d zones, which only touch the service area: %s"
+              .formatted(
+                  touching.size(),
+                  drawn.size(),
+                  Ascii.truncate(String.join(", ", touching), 200, "...")));
+    }
+    return Zoning.of(kept);
   }
 
   private List<Drawn> served(Parameters parameters) {

@@ -392,6 +392,32 @@ class PlaceFileTest {
     }
   }
 
+  @Test
+  void aColumnThatMayHoldAnExtentIsNeverLeftOut() throws Exception {
+    Path file = folder.resolve("park.csv");
+    Map<String, String> unread =
+        Map.of(
+            "any", "b'\\x01\\x03\\x00\\x00\\x00\\x01\\x00\\x00\\x00\\x05'",
+            "data", "[1, 3, 0, 0, 0, 1, 0, 0, 0, 5]",
+            "Boundary", "_p~iF~ps|U_ulLnnqC_mqNvxq`@",
+            "the_geom", "[BLOB]",
+            "bbox", "9.99,44.99,10.01,45.01",
+            "min_lat", "44.99",
+            "geofence_radius", "800");
+    for (Map.Entry<String, String> each : unread.entrySet()) {
+      Files.writeString(
+          file, "name,lat,lon,%s\nPark,45,10,\"%s\"\n".formatted(each.getKey(), each.getValue()));
+      assertThatIllegalArgumentException()
+          .as(each.getKey())
+          .isThrownBy(() -> read(file))
+          .withMessageContaining("line 2: " + each.getKey().toLowerCase(Locale.ROOT));
+    }
+    Files.writeString(
+        file,
+        "name,lat,lon,shape,Shape_Area,geometry,geom\nPark,45,10,Point,12345.678901234567,\"(45.000123, 10.000123)\",\n");
+    assertThat(read(file)).hasSize(1);
+  }
+
   private Map<String, PlaceDefinition> read(Path file, String... options) throws IOException {
     return PlaceFile.read(
         file, CommandLine.populateCommand(new PlaceOptions(), options), PARAMETERS, known);

@@ -94,6 +94,34 @@ class ZoneFileTest {
         .hasMessageContaining("longitude first");
   }
 
+  @Test
+  void aZoneThatOnlyTouchesTheServiceAreaIsLeftOut() throws IOException {
+    Zoning zoning = read(zone("'id': 'a'", 9.9, 10.0002), zone("'id': 'b'", 10.0002, 10.05));
+
+    assertThat(zoning.zones()).map(Zone::id).containsExactly("b");
+    assertThat(notes).contains("left out 1 of 2 zones, which only touch the service area: a");
+  }
+
+  @Test
+  void aRowsNumberIsNoIdBesideARealOne() throws IOException {
+    assertThat(numbered("'tile_ID': 1, 'people': 50", "'tile_ID': 2, 'people': 60").zones())
+        .map(Zone::id)
+        .containsExactly("1", "2");
+    assertThat(numbered("'OBJECTID': 0, 'km2': 1.5", "'OBJECTID': 1, 'km2': 2.5").zones())
+        .map(Zone::id)
+        .containsExactly("0", "1");
+    assertThatThrownBy(() -> numbered("'TAZ': 4, 'GEOID': 'a'", "'TAZ': 5, 'GEOID': 'b'"))
+        .hasMessageEndingWith("it may be TAZ or GEOID");
+    assertThatThrownBy(() -> numbered("'COMUNE': 'a'", "'COMUNE': 'b'"))
+        .hasMessageEndingWith("it may be COMUNE");
+  }
+
+  private Zoning numbered(String first, String second) throws IOException {
+    return read(
+        zone(first, 10, 10.02).replaceFirst("\\{", "{'id': '0', "),
+        zone(second, 10.02, 10.04).replaceFirst("\\{", "{'id': '1', "));
+  }
+
   private Zoning read(String... features) throws IOException {
     return ZoneFile.read(Files.writeString(file(), collection(features)), PARAMETERS, notes::add);
   }
