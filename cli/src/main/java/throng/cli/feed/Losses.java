@@ -116,6 +116,11 @@ final class Losses {
           "from row %s on, %s or more rows seem to have lat and lon swapped, and are lost"
               .formatted(swapped.start(), MANY_ROWS));
     }
+    if (totals.of(Verdict.OUTSIDE) > 0
+        && rows == totals.sum(Verdict.OUTSIDE, Verdict.INVALID, Verdict.INACCURATE)) {
+      throw new IllegalArgumentException(
+          "no row has a usable position in the service area; see 'throng status' for that area");
+    }
     long lost =
         totals.sum(Verdict.LATE, Verdict.FUTURE)
             + totals.sum(Verdict.OVERLOADED, Verdict.UNAVAILABLE, Verdict.UNKNOWN)

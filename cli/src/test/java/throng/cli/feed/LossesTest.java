@@ -64,6 +64,18 @@ class LossesTest {
   }
 
   @Test
+  void anInputThatIsWhollyOutsideFails() {
+    Totals abroad = new Totals();
+    abroad.add(Verdict.OUTSIDE);
+    abroad.add(Verdict.INVALID);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> losses.check(abroad))
+        .withMessageContaining("in the service area");
+    abroad.add(Verdict.COUNTED);
+    assertThatNoException().isThrownBy(() -> losses.check(abroad));
+  }
+
+  @Test
   void anInputWithNoUsablePositionFailsAndNamesTheCause() {
     Totals none = new Totals();
     none.add(Verdict.INACCURATE);
