@@ -14,7 +14,7 @@ On Kafka the join needed a stream job. The targets were a plan of two million ce
 ## What the formats say
 
 multimno's columns were read in its source (`BronzeNetworkDataObject`, `BronzeEventDataObject` and its network cleaning). Only the id and the position are mandatory. `directionality` 0 leaves the azimuth empty, and dates have no offset.
-Its events' `mcc` and `mnc` stand beside a whole cell id, so an event's columns are joined to its cell only if the plan has all the same ones.
+Its events' `mcc` and `mnc` are the subscriber's, and stand beside a whole cell id: see [feed-61](bug-feed-61-the-wrong-cell.md).
 OpenCelliD's were read in its wiki and its maintainers' answer on the forum. Its position is a mean of measurements, and has no azimuth, so such a cell is a disc. `created` and `updated` are when it was seen, and are not read as its life.
 
 ## A sector's middle
@@ -78,13 +78,15 @@ It is a CSV, which may be a `.gz`. The columns of Eurostat's multimno and of Ope
 
 | Column | Also named | If it is absent or empty |
 |---|---|---|
-| `cell_id` | `cell`, `cgi`, `ecgi`, `eci`, `ci`, `id` | The row is left out |
+| `cell_id` | `cell`, `cgi`, `ecgi`, `eci`, `ci`, `nci`, `id` | The row is left out |
 | `latitude`, `longitude` | `lat`, `lon` | The row is left out |
-| `azimuth_angle`, clockwise from north | `azimuth`, `bearing` | The cell serves all around, as with `directionality` 0 |
+| `azimuth_angle`, clockwise from north | `azimuth`, `bearing` | The cell serves all around, as with `directionality` 0, a beam width of 0, or an `antenna_type` of `omni` |
 | `horizontal_beam_width` | `beam_width` | 120° |
-| `range`, in metres | `radius`, `range_km` | `--cell-range METRES`. Without that, its events are `inaccurate`. A range under 10 m is none. |
+| `range`, in metres | `radius`, `range_km` | `--cell-range METRES`. Without that, its events are `inaccurate`. A range under 10 m is none, and so is one under 250 m in a plan with `samples`. |
 | `valid_date_start`, `valid_date_end` | `valid_from`, `valid_to` | Always valid |
-| `mcc`, `net`, `area` | `mnc`, `lac`, `tac` | The id is the cell's alone |
+| `radio`, `mcc`, `net`, `area` | `rat`, `technology`, `plmn`, `mnc`, `lac`, `tac` | That part of an event is not compared |
+
+`--column plan.FIELD=NAME` chooses a column, for `cell`, `radio`, `mcc`, `net`, `area`, `lat`, `lon`, `azimuth`, `beam_width` or `range`. With no NAME, none is read.
 
 An event is put in the middle of its sector, with the radius that holds two thirds to three quarters of the sector as its accuracy. A narrow beam serves twice its width, up to 120°.
 Give `range` as far as the cell really serves, not as far as it can be heard.
@@ -97,7 +99,7 @@ A changed plan is read within a second, and the old one stands until that has su
 ### Events
 
 `user_id` is read as the phone, and the plan's names for a cell as the cell. Name any other with `--column cell=NAME`. Letter case, leading zeros and separators in an id make no difference.
-If the plan has `mcc`, `net` and `area`, an event gives them in columns too, or as `222-1-10-7`. The last number alone does if no other cell has it.
+An event gives any of `radio`, `mcc`, `net` and `area` in columns, or the last three as `222-1-10-7`. It is placed if one cell agrees with all that it gives.
 
 An event with a position of its own goes by that if it has an accuracy (`loc_error`), or no cell.
 One whose cell is unknown, out of date, or in two places is `invalid`, and [counts against its source](../docs/reference/coverage.md).

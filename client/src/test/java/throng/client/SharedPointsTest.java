@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedPointsTest {
   private final Random random = new Random(1);
@@ -27,6 +28,23 @@ class SharedPointsTest {
   @Test
   void aCrowdCanStandOnAPointWithFourDecimals() {
     assertThat(passing(300, 45.0005, 1)).isEqualTo(300);
+  }
+
+  @Test
+  @ExpectedToFail("leak-53: a mast's point with four decimals passes for a fix")
+  void morePhonesThanCanStandOnFourDecimalsDoNotPass() {
+    assertThat(passing(3000, 45.0005, 1)).isLessThan(1000);
+  }
+
+  @Test
+  @ExpectedToFail("leak-54: each feed's first dozen phones at a cell's point pass for fixes")
+  void severalFeedsTogetherLetFewerThanKPhonesPass() {
+    long passed = 0;
+    for (int feed = 0; feed < 3; feed++) {
+      SharedPoints own = new SharedPoints(10_000);
+      passed += random.longs(100).filter(phone -> !own.add(phone, 45.00051, 10.0005, 1)).count();
+    }
+    assertThat(passed).isLessThan(20);
   }
 
   @Test

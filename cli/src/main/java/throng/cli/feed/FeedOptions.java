@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,10 +26,13 @@ import throng.client.input.SpeedUnit;
 
 /** How {@code feed} reads its input, and which rows it takes. */
 final class FeedOptions {
+  private static final String OF_PLAN = "plan.";
+
   @Option(
       names = "--column",
       paramLabel = "FIELD=NAME",
-      description = "The column that holds a field, as in speed=vel. With no NAME, none does.")
+      description =
+          "The column that holds a field, as in speed=vel, or plan.cell=id for the cell plan. With no NAME, none does.")
   private List<String> columns = new ArrayList<>();
 
   @Option(
@@ -113,10 +117,28 @@ final class FeedOptions {
       CellPlan.Options open =
           new CellPlan.Options(
               Objects.requireNonNullElse(zone(), ZoneOffset.UTC),
-              Objects.requireNonNullElse(cellRange, Double.NaN));
+              Objects.requireNonNullElse(cellRange, Double.NaN),
+              planColumns());
       plan = CellPlan.watch(cells, open, OutputOption::note);
     }
     return plan;
+  }
+
+  private Map<String, String> planColumns() {
+    Map<String, String> names = new HashMap<>();
+    for (String column : columns) {
+      if (isOfPlan(column)) {
+        String[] parts = column.substring(OF_PLAN.length()).split("=", 2);
+        if (names.put(parts[0].strip(), parts[1].strip()) != null) {
+          throw new IllegalArgumentException("--column names " + OF_PLAN + parts[0] + " twice");
+        }
+      }
+    }
+    return names;
+  }
+
+  private static boolean isOfPlan(String column) {
+    return column.startsWith(OF_PLAN) && column.contains("=");
   }
 
   boolean isPlan(Path file) throws IOException {
@@ -148,6 +170,9 @@ final class FeedOptions {
     }
     if (cellRange != null && cells == null) {
       throw new IllegalArgumentException("--cell-range needs --cells");
+    }
+    if (!planColumns().isEmpty() && cells == null) {
+      throw new IllegalArgumentException("--column " + OF_PLAN + "FIELD needs --cells");
     }
     if (rows != null && rows < 1) {
       throw new IllegalArgumentException("--rows must be at least 1");
@@ -197,6 +222,9 @@ final class FeedOptions {
   Choices choices() {
     Map<ReportField, String> names = new EnumMap<>(ReportField.class);
     for (String column : columns) {
+      if (isOfPlan(column)) {
+        continue;
+      }
       String[] parts = column.split("=", 2);
       ReportField field =
           Arrays.stream(ReportField.values())

@@ -36,7 +36,7 @@ final class CellIds {
     boolean leading = true;
     for (int i = 0; i < end; i++) {
       char c = text.charAt(i);
-      if ((c >= '0' && c <= '9') || Character.isLetter(c)) {
+      if (isOfGroup(c)) {
         inGroup = true;
         leading &= c == '0';
         state = leading ? state : step(state, c <= 'Z' ? c | LOWER_CASE : c);
@@ -47,6 +47,37 @@ final class CellIds {
       }
     }
     return inGroup ? step(state, '-') : state;
+  }
+
+  static int groups(String id) {
+    int end = id.endsWith(".0") ? id.length() - 2 : id.length();
+    int groups = 0;
+    for (int i = 0; i < end; i++) {
+      groups += isOfGroup(id.charAt(i)) && (i == 0 || !isOfGroup(id.charAt(i - 1))) ? 1 : 0;
+    }
+    return groups;
+  }
+
+  /** An id's first groups, and then the rest of it, which is empty if it has no more. */
+  static String[] split(String id, int groups) {
+    String[] pieces = new String[groups + 1];
+    int at = 0;
+    for (int i = 0; i < groups; i++) {
+      int start = at;
+      while (at < id.length() && isOfGroup(id.charAt(at))) {
+        at++;
+      }
+      pieces[i] = id.substring(start, at);
+      while (at < id.length() && !isOfGroup(id.charAt(at))) {
+        at++;
+      }
+    }
+    pieces[groups] = id.substring(at);
+    return pieces;
+  }
+
+  private static boolean isOfGroup(char c) {
+    return (c >= '0' && c <= '9') || Character.isLetter(c);
   }
 
   private static long step(long state, int c) {

@@ -13,8 +13,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.Report;
 import throng.client.input.Cells;
-import throng.client.input.ReportField;
 import throng.client.input.RowParser;
 
 /**
@@ -44,14 +43,22 @@ public final class CellPlan implements Cells, AutoCloseable {
    * @param zone of its dates and times that have no offset
    * @param defaultRange in metres, for cells that have no range; with NaN, their reports are
    *     inaccurate
+   * @param columns the name of the column that holds a field, such as {@code cell} or {@code
+   *     range}, in place of its usual names; empty if none does
    */
-  public record Options(ZoneId zone, double defaultRange) {
+  public record Options(ZoneId zone, double defaultRange, Map<String, String> columns) {
     public static final Options DEFAULT = new Options(ZoneOffset.UTC, Double.NaN);
 
     public Options {
       checkArgument(
           Double.isNaN(defaultRange) || (defaultRange > 0 && Double.isFinite(defaultRange)),
           "a cell's range must be more than 0 metres");
+      columns = Map.copyOf(columns);
+      columns.keySet().forEach(PlanColumn::named);
+    }
+
+    public Options(ZoneId zone, double defaultRange) {
+      this(zone, defaultRange, Map.of());
     }
   }
 
@@ -68,7 +75,7 @@ public final class CellPlan implements Cells, AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setNameFormat("cell-plan").setDaemon(true).build());
-  private volatile CellTable table;
+  private volatile CellIndex table;
 
   /** The file as the last poll saw it, and as it was when it was last read. */
   private Stamp seen;
@@ -113,30 +120,12 @@ public final class CellPlan implements Cells, AutoCloseable {
 
   /** Where the phones of a cell are at a time. */
   public Site locate(String cell, long timeMillis) throws UnknownCellException {
-    return table.get(CellIds.key(cell), timeMillis);
+    return table.ofIds(List.of(cell)).locate(0, timeMillis);
   }
 
   @Override
   public Lookup lookUp(List<? extends RowParser.Fields> rows) {
-    CellTable cells = table;
-    long[] keys = new long[rows.size()];
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = key(rows.get(i), cells);
-    }
-    return cells.lookUp(keys);
-  }
-
-  private static long key(RowParser.Fields row, CellTable cells) {
-    long groups = CellIds.START;
-    for (int i = 0; i < cells.parts.size(); i++) {
-      String part = row.text(cells.parts.get(i));
-      if (part.isBlank()) {
-        groups = CellIds.START;
-        break;
-      }
-      groups = CellIds.add(groups, part);
-    }
-    return CellIds.key(groups, row.text(ReportField.CELL).strip());
+    return table.ofRows(rows);
   }
 
   /**
@@ -144,7 +133,7 @@ public final class CellPlan implements Cells, AutoCloseable {
    * position. Send it all the same: it is then invalid, and counts against its source.
    */
   public Report report(String phone, long timeMillis, String cell) {
-    return report(phone, timeMillis, table.lookUp(new long[] {CellIds.key(cell)}), 0);
+    return report(phone, timeMillis, table.ofIds(List.of(cell)), 0);
   }
 
   /**
@@ -154,10 +143,8 @@ public final class CellPlan implements Cells, AutoCloseable {
   public List<Report> reports(List<Event> events) {
     List<Report> reports = new ArrayList<>(events.size());
     for (List<Event> some : Lists.partition(List.copyOf(events), BATCH)) {
-      long[] keys = new long[some.size()];
-      Arrays.setAll(keys, i -> CellIds.key(some.get(i).cell));
-      Lookup cells = table.lookUp(keys);
-      for (int i = 0; i < keys.length; i++) {
+      Lookup cells = table.ofIds(Lists.transform(some, Event::cell));
+      for (int i = 0; i < some.size(); i++) {
         reports.add(report(some.get(i).phone, some.get(i).timeMillis, cells, i));
       }
     }
@@ -182,7 +169,7 @@ public final class CellPlan implements Cells, AutoCloseable {
       return;
     }
     List<String> said = new ArrayList<>();
-    CellTable next = table;
+    CellIndex next = table;
     try {
       next = PlanFile.read(file, options, said::add);
     } catch (IOException | RuntimeException | OutOfMemoryError e) {

@@ -3,20 +3,20 @@ package throng.client.cells;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
-import throng.client.input.Cells;
+import org.jspecify.annotations.Nullable;
 import throng.client.input.Cells.Site;
 import throng.client.input.Cells.UnknownCellException;
-import throng.client.input.ReportField;
 
 /**
  * One reading of a plan: an open hash table, whose slot has all that a lookup needs. So a lookup
- * waits for memory once, and a plan takes 36 bytes for each key. Once it is filled, any thread may
+ * waits for memory once, and a plan takes 48 bytes for each key. Once it is filled, any thread may
  * read it.
  *
  * <pre>
  * key     63 bits from {@link CellIds}; the low bit says that other slots have this key too
  * site    latitude 25 bits, longitude 26, accuracy 13 in steps of 4 m; 0 if rows disagree
  * period  its first second, and the one after its last, as unsigned Unix times of 32 bits
+ * network as {@link Network}
  * </pre>
  *
  * <p>It holds no id. An id that is not in the plan meets another's key once in 10^12 times.
@@ -24,7 +24,7 @@ import throng.client.input.ReportField;
 final class CellTable {
   static final long ALWAYS = period(Long.MIN_VALUE, Long.MAX_VALUE);
 
-  private static final int LONGS = 3;
+  private static final int LONGS = 4;
   private static final int LONGS_A_LINE = 8;
   private static final long SEVERAL = 1;
   private static final long AMBIGUOUS = 0;
@@ -37,8 +37,8 @@ final class CellTable {
   private static final int METRES_A_STEP = 4;
   private static final int NO_ACCURACY = (1 << ACCURACY_BITS) - 1;
 
-  /** The fields that come before the cell in a whole id, such as its area; often none. */
-  final List<ReportField> parts;
+  /** What tells the plan's cells of one number apart, such as their area; often nothing. */
+  private final List<PlanColumn> parts;
 
   private final long[] slots;
   private final int size;
@@ -50,7 +50,7 @@ final class CellTable {
   @SuppressWarnings("UnusedVariable")
   private long prefetched;
 
-  CellTable(int keys, List<ReportField> parts) {
+  CellTable(int keys, List<PlanColumn> parts) {
     this.parts = parts;
     size = keys + keys / 2 + 1;
     slots = new long[size * LONGS];
@@ -72,37 +72,39 @@ final class CellTable {
   }
 
   /** Says whether the key now has two sites from the same second on, and so has none. */
-  boolean put(long key, long site, long period) {
+  boolean put(long key, long network, long site, long period) {
     int at = home(key);
     int others = 0;
     for (; slots[at] != 0; at = next(at)) {
       if ((slots[at] & ~SEVERAL) == key) {
-        if (slots[at + 2] >>> Integer.SIZE == period >>> Integer.SIZE) {
+        if (slots[at + 3] == network && slots[at + 2] >>> Integer.SIZE == period >>> Integer.SIZE) {
           boolean differs = slots[at + 1] != site && slots[at + 1] != AMBIGUOUS;
           slots[at + 1] = differs ? AMBIGUOUS : slots[at + 1];
           slots[at + 2] = Math.max(slots[at + 2], period);
           return differs;
         }
         slots[at] |= SEVERAL;
-        checkArgument(++others < MAX_PERIODS, "a cell has over %s periods", MAX_PERIODS);
+        checkArgument(
+            ++others < MAX_PERIODS, "a cell has over %s periods or networks", MAX_PERIODS);
       }
     }
     slots[at] = others > 0 ? key | SEVERAL : key;
     slots[at + 1] = site;
     slots[at + 2] = period;
+    slots[at + 3] = network;
     return false;
   }
 
-  /** Enters a key that several cells have. */
-  void putAmbiguous(long key) {
-    put(key, AMBIGUOUS, ALWAYS);
+  /** Enters a key that several cells of a network have. */
+  void putAmbiguous(long key, long network) {
+    put(key, network, AMBIGUOUS, ALWAYS);
   }
 
   /**
    * Brings some keys' slots into the cache. No load here waits for another, so a processor has
    * about ten under way at once.
    */
-  Cells.Lookup lookUp(long[] keys) {
+  void prefetch(long[] keys) {
     long sum = 0;
     for (long key : keys) {
       int at = home(key);
@@ -111,33 +113,51 @@ final class CellTable {
     if (sum == 1) {
       prefetched = sum;
     }
-    return (row, timeMillis) -> get(keys[row], timeMillis);
   }
 
-  /** Of the periods that hold a time, the one that began last stands. */
-  Site get(long key, long timeMillis) throws UnknownCellException {
+  boolean has(long key) {
+    int at = home(key);
+    while (slots[at] != 0 && (slots[at] & ~SEVERAL) != key) {
+      at = next(at);
+    }
+    return slots[at] != 0;
+  }
+
+  /**
+   * Of the periods that hold a time, the one that began last stands. Null if no network that agrees
+   * with the given one has the key.
+   */
+  @Nullable Site get(long key, long network, long timeMillis) throws UnknownCellException {
     long second = second(timeMillis);
     long site = AMBIGUOUS;
+    long owner = 0;
     long began = -1;
     boolean listed = false;
     for (int at = home(key); slots[at] != 0; at = next(at)) {
-      if ((slots[at] & ~SEVERAL) == key) {
+      if ((slots[at] & ~SEVERAL) == key && Network.agree(slots[at + 3], network)) {
         listed = true;
         long from = slots[at + 2] >>> Integer.SIZE;
-        if (from <= second && second < (slots[at + 2] & LAST_SECOND) && from > began) {
-          began = from;
-          site = slots[at + 1];
-        }
-        if (slots[at] == key) {
-          break;
+        if (from <= second && second < (slots[at + 2] & LAST_SECOND)) {
+          if (began >= 0 && slots[at + 3] != owner && slots[at + 1] != site) {
+            throw new UnknownCellException(inSeveralPlaces());
+          }
+          if (from > began) {
+            began = from;
+            site = slots[at + 1];
+            owner = slots[at + 3];
+          }
         }
       }
+      if (slots[at] == key) {
+        break;
+      }
+    }
+    if (!listed) {
+      return null;
     }
     if (site == AMBIGUOUS) {
       throw new UnknownCellException(
-          !listed
-              ? "is not in the plan"
-              : began < 0 ? "is in the plan, but not for this time" : inSeveralPlaces());
+          began < 0 ? "is in the plan, but not for this time" : inSeveralPlaces());
     }
     int accuracy = (int) site & NO_ACCURACY;
     return new Site(

@@ -1,5 +1,6 @@
 package throng.client.cells;
 
+import com.google.common.base.Ascii;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -19,6 +20,21 @@ final class PlanRows {
   /** No cell is smaller, so such a range is a placeholder, or is in kilometres. */
   private static final double LEAST_RANGE = 10;
 
+  /**
+   * In a plan with {@code samples}, such as OpenCelliD's, a range is only the spread of those. One
+   * under this says that they were few, and not that the cell is small.
+   */
+  private static final double LEAST_SAMPLED_RANGE = 250;
+
+  /** No cell's own number is so long: the longest, 5G's, has 36 bits. */
+  private static final int LEAST_WHOLE_ID = 12;
+
+  /** A country's code and an operator's, and then more groups, or a number too long for a cell. */
+  private static final Pattern WHOLE_ID =
+      Pattern.compile(
+          "[2-79]\\d\\d(\\d{%d,}(\\.0)?|[-_:. ]?\\d{1,3}[-_:]\\w.*)"
+              .formatted(LEAST_WHOLE_ID - Network.MCC_DIGITS));
+
   private static final Pattern ROUNDED = Pattern.compile("\\d[.,]\\d+[eE]\\+\\d+");
   private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
 
@@ -26,6 +42,9 @@ final class PlanRows {
   private final ZoneId zone;
   private final ReportTimes times;
   private final double defaultRange;
+
+  /** The greatest range so far that has no unit, and is not a spread of samples. */
+  double greatestBareRange;
 
   PlanRows(PlanHeader header, CellPlan.Options options) {
     header.check();
@@ -43,13 +62,47 @@ final class PlanRows {
     return IdText.isNoValue(id) ? "" : id;
   }
 
-  /** See {@link CellIds#add}. */
-  long groupsBeforeId(List<String> row) {
-    long groups = CellIds.START;
-    for (PlanColumn part : header.parts) {
-      groups = CellIds.add(groups, header.text(row, part));
+  /**
+   * As {@link Network}. An id that holds its own country and operator needs neither from an event,
+   * whose columns of those names may be the subscriber's.
+   */
+  long network(List<String> row, String id) {
+    String radio = header.text(row, PlanColumn.RADIO);
+    long stated = statedNetwork(row, radio);
+    return isWhole(id) && Network.country(stated) == countryOf(id)
+        ? Network.of("", "", radio)
+        : stated;
+  }
+
+  /** As {@link Network#country}; 0 if the row does not say. */
+  int country(List<String> row, String id) {
+    int stated = Network.country(statedNetwork(row, ""));
+    return stated == 0 && isWhole(id) ? countryOf(id) : stated;
+  }
+
+  private long statedNetwork(List<String> row, String radio) {
+    String plmn = header.text(row, PlanColumn.PLMN);
+    return Network.isPlmn(plmn)
+        ? Network.ofPlmn(plmn, radio)
+        : Network.of(header.text(row, PlanColumn.MCC), header.text(row, PlanColumn.NET), radio);
+  }
+
+  private static boolean isWhole(String id) {
+    return id.length() >= "222-1-1-1".length() && WHOLE_ID.matcher(id).matches();
+  }
+
+  private static int countryOf(String wholeId) {
+    return Network.country(Network.of(wholeId.substring(0, Network.MCC_DIGITS), "", ""));
+  }
+
+  /** The key of its area and id, or of its id alone if the plan has no areas. */
+  long key(List<String> row, String id) {
+    if (!header.has(PlanColumn.AREA)) {
+      return CellIds.key(id);
     }
-    return groups;
+    String area = header.text(row, PlanColumn.AREA);
+    return CellIds.key(
+        IdText.isNoValue(area) ? CellIndex.ANY_AREA : CellIds.add(CellIds.START, area), id);
   }
 
   /** Null if it has no position. */
@@ -61,8 +114,11 @@ final class PlanRows {
     }
     double azimuth = within(row, PlanColumn.AZIMUTH, -Sectors.FULL_CIRCLE, Sectors.FULL_CIRCLE);
     double width = within(row, PlanColumn.BEAM_WIDTH, Report.UNKNOWN, Sectors.FULL_CIRCLE);
+    double directionality = within(row, PlanColumn.DIRECTIONALITY, 0, 1);
     boolean allRound =
-        within(row, PlanColumn.DIRECTIONALITY, 0, 1) == 0
+        directionality == 0
+            || (width == 0 && directionality != 1)
+            || Ascii.toLowerCase(header.text(row, PlanColumn.ANTENNA_TYPE)).contains("omni")
             || Double.isNaN(azimuth)
             || azimuth == Report.UNKNOWN;
     double range = range(row);
@@ -84,6 +140,12 @@ final class PlanRows {
       throw bad(row, PlanColumn.RANGE, "may have a thousands separator; write it without one");
     }
     double range = number(row, PlanColumn.RANGE);
+    if (header.has(PlanColumn.SAMPLES)) {
+      return range >= LEAST_SAMPLED_RANGE ? range : defaultRange;
+    }
+    if (range > greatestBareRange && !header.namesUnit(PlanColumn.RANGE)) {
+      greatestBareRange = range;
+    }
     return range >= LEAST_RANGE ? range : defaultRange;
   }
 

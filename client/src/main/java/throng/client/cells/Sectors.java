@@ -16,6 +16,12 @@ final class Sectors {
    */
   private static final double TWO_IN_THREE = Math.sqrt(4.0 / 3);
 
+  /**
+   * A phone is served from further off than a small cell's range, so no cell is as fine as a fix.
+   * This is just over the default side of the smallest region.
+   */
+  static final double LEAST_ACCURACY = 104;
+
   private Sectors() {}
 
   /**
@@ -32,6 +38,6 @@ final class Sectors {
     return new Site(
         Math.max(-90, Math.min(90, lat + north)),
         Math.abs(lon + east) <= 180 ? lon + east : Math.IEEEremainder(lon + east, FULL_CIRCLE),
-        TWO_IN_THREE * Math.sqrt(range * range / 2 - out * out));
+        Math.max(LEAST_ACCURACY, TWO_IN_THREE * Math.sqrt(range * range / 2 - out * out)));
   }
 }

@@ -24,10 +24,12 @@ public enum ReportField {
   SPEED("speed", "velocity", "groundspeed", "gpsspeed"),
   HEADING("heading", "course", "bearing", "cog"),
   ACCURACY("accuracy", "horizontalaccuracy", "hacc"),
-  CELL("cell", "cellid", "cgi", "ecgi", "eci", "ci", "cid"),
+  CELL("cell", "cellid", "cgi", "ecgi", "eci", "ci", "cid", "nci", "ncgi"),
   MCC("mcc"),
   NET("net", "mnc"),
-  AREA("area", "lac", "tac");
+  AREA("area", "lac", "tac"),
+  RADIO("radio", "rat", "technology"),
+  PLMN("plmn");
 
   /** Those that are read when there is no cell plan. */
   public static final List<ReportField> OF_A_FIX =
@@ -159,7 +161,7 @@ public enum ReportField {
   }
 
   /** Whether a name seems to give a unit or scale other than what {@link #unit} makes of it. */
-  boolean hasUnknownUnit(String name) {
+  public boolean hasUnknownUnit(String name) {
     List<String> words = words(name);
     for (int first = 1; first < words.size(); first++) {
       if (unitFrom(words, first).isPresent()) {
@@ -197,7 +199,7 @@ public enum ReportField {
   private Optional<Double> unitFrom(List<String> words, int first) {
     String unit = String.join("", words.subList(first, words.size()));
     return switch (this) {
-      case PHONE, TIME, CELL, MCC, NET, AREA -> Optional.empty();
+      case PHONE, TIME, CELL, MCC, NET, AREA, RADIO, PLMN -> Optional.empty();
       case LAT, LON -> Optional.ofNullable(DEGREES.get(unit));
       case SPEED -> SpeedUnit.named(unit).map(SpeedUnit::metresASecond);
       case HEADING -> Optional.ofNullable(ANGLES.get(unit));

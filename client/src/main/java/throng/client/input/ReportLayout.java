@@ -71,6 +71,7 @@ public final class ReportLayout {
   /** By each field's ordinal, since every row asks many times. */
   private final @Nullable Source[] sources = new Source[ReportField.values().length];
 
+  private final boolean namesHomeNetwork;
   private final List<Doubt> doubts = new ArrayList<>();
 
   public ReportLayout(List<String> names, Choices choices) {
@@ -91,6 +92,10 @@ public final class ReportLayout {
       place(
           ReportField.ACCURACY, unusedWhere(i -> isAccuracyOfLat(names.get(i), choices)), choices);
     }
+    namesHomeNetwork =
+        !choices.names.containsKey(ReportField.MCC)
+            && (has(ReportField.PLMN)
+                || words.stream().anyMatch(name -> choices.inEvents(name) == ReportField.ACCURACY));
     List<Integer> hemispheres = unusedWhere(i -> ReportField.isHemisphere(words.get(i)));
     if (!hemispheres.isEmpty()) {
       String cause =
@@ -213,6 +218,14 @@ public final class ReportLayout {
   /** The plan that places its rows; null if they name no cell. */
   public @Nullable Cells cells() {
     return has(ReportField.CELL) ? cells : null;
+  }
+
+  /**
+   * Whether its {@code mcc} and {@code net} are the subscriber's, and not the cell's. They are in
+   * multimno's events, which have a {@code plmn} or a {@code loc_error}.
+   */
+  public boolean namesHomeNetwork() {
+    return namesHomeNetwork;
   }
 
   /** Whether its rows name a cell, and can have no position of their own. */

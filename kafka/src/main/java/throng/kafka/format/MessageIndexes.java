@@ -12,19 +12,27 @@ import java.util.Map;
 /**
  * What Confluent's serializer puts after the prefix, to say which message of the file a record
  * holds: a count and as many indexes, as zigzag numbers. A lone 0 stands for the first message.
- * Other registries' serializers put nothing there.
+ * Apicurio's puts the message's name there, as a delimited message of one field, and may add the
+ * indexes. Others put nothing there.
  */
 final class MessageIndexes {
   static final int OTHER = -1;
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Form(byte[] bytes, boolean wanted) {}
+  private record Form(byte[] bytes, boolean wanted) {
+    boolean begins(byte[] record, int from) {
+      int end = from + bytes.length;
+      return end <= record.length && Arrays.equals(record, from, end, bytes, 0, bytes.length);
+    }
+  }
 
+  private final List<Form> names = new ArrayList<>();
   private final List<Form> forms = new ArrayList<>();
 
   MessageIndexes(ProtoSchema schema) throws IOException {
     for (Map.Entry<List<Integer>, MessageType> each : schema.indexed().entrySet()) {
       boolean wanted = each.getValue().getType().equals(schema.message().getType());
+      names.add(wanted ? 0 : names.size(), new Form(name(each.getValue()), wanted));
       int place = wanted ? 0 : forms.size();
       forms.add(place, new Form(encode(each.getKey()), wanted));
       if (each.getKey().equals(List.of(0))) {
@@ -35,16 +43,33 @@ final class MessageIndexes {
 
   /** Where the message begins, or {@link #OTHER} if it is not the wanted one. */
   int skip(byte[] bytes, int from) {
+    for (Form name : names) {
+      if (name.begins(bytes, from)) {
+        return name.wanted ? skipIndexes(bytes, from + name.bytes.length) : OTHER;
+      }
+    }
+    return skipIndexes(bytes, from);
+  }
+
+  private int skipIndexes(byte[] bytes, int from) {
     for (Form form : forms) {
-      int end = from + form.bytes.length;
-      if (end <= bytes.length
-          && Arrays.equals(bytes, from, end, form.bytes, 0, form.bytes.length)) {
-        return form.wanted ? end : OTHER;
+      if (form.begins(bytes, from)) {
+        return form.wanted ? from + form.bytes.length : OTHER;
       }
     }
     boolean tag =
         from == bytes.length || Byte.toUnsignedInt(bytes[from]) >= ProtobufDecoder.FIRST_TAG;
     return tag ? from : OTHER;
+  }
+
+  private static byte[] name(MessageType message) throws IOException {
+    String name = message.getType().getSimpleName();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    out.writeUInt32NoTag(CodedOutputStream.computeStringSize(1, name));
+    out.writeString(1, name);
+    out.flush();
+    return bytes.toByteArray();
   }
 
   private static byte[] encode(List<Integer> indexes) throws IOException {

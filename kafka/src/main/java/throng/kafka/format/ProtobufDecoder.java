@@ -3,6 +3,8 @@ package throng.kafka.format;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import com.squareup.wire.schema.EnumConstant;
+import com.squareup.wire.schema.EnumType;
 import com.squareup.wire.schema.Field;
 import com.squareup.wire.schema.MessageType;
 import com.squareup.wire.schema.ProtoType;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
 import throng.kafka.format.Values.Slot;
 
@@ -28,6 +31,8 @@ final class ProtobufDecoder implements Decoder {
   private static final String TIMESTAMP = "google.protobuf.Timestamp";
   private static final Pattern WRAPPER =
       Pattern.compile("google\\.protobuf\\.(Double|Float|U?Int(32|64)|String|Bytes)Value");
+
+  private static final Pattern RADIO_PREFIX = Pattern.compile("^((RADIO|RAT|TECHNOLOGY|TYPE)_)+");
 
   /** A tag holds its field's number above three bits of type, and no field has the number 0. */
   static final int FIRST_TAG = 1 << 3;
@@ -132,6 +137,7 @@ final class ProtobufDecoder implements Decoder {
       values.fail("it is not a Protocol Buffers message of the type " + schema.message().getType());
     }
     values.refuseHalfAPosition();
+    values.settleImpliedNet();
     values.finish(mapping);
   }
 
@@ -210,7 +216,7 @@ final class ProtobufDecoder implements Decoder {
         if (field.getEncodeMode() == Field.EncodeMode.OMIT_IDENTITY
             && reader.wireType != WireFormat.WIRETYPE_LENGTH_DELIMITED
             && slot != null
-            && !slot.textual) {
+            && (!slot.textual || slot == values.slot(ReportField.NET))) {
           zeroed.add(slot);
         }
       }
@@ -240,7 +246,18 @@ final class ProtobufDecoder implements Decoder {
         && (slot != null || wanted.stream().anyMatch(name -> name.startsWith(path + ".")))) {
       return delimited(compile(inner, path));
     }
+    if (slot != null
+        && slot == values.slot(ReportField.RADIO)
+        && schema.types().getType(type(field)) instanceof EnumType radios) {
+      return new Reader(WireFormat.WIRETYPE_VARINT, in -> slot.set(radio(radios, in.readEnum())));
+    }
     return slot == null ? null : value(type(field), slot);
+  }
+
+  /** A constant's name often begins with its enum's, as {@code RADIO_LTE} does. */
+  private static String radio(EnumType radios, int number) {
+    EnumConstant constant = radios.constant(number);
+    return constant == null ? "" : RADIO_PREFIX.matcher(constant.getName()).replaceFirst("");
   }
 
   private static Reader delimited(Fields content) {

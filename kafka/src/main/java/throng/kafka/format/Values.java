@@ -138,6 +138,14 @@ final class Values implements RowParser.Fields {
     }
   }
 
+  /** An operator's code may be 00, which proto3 leaves out. With no country, it was never set. */
+  void settleImpliedNet() {
+    Slot net = slot(ReportField.NET);
+    if (net.implied) {
+      net.set(text(ReportField.MCC).isEmpty() ? "" : "0");
+    }
+  }
+
   void fail(String cause) {
     problem = cause;
   }

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Report;
 import throng.client.cells.CellPlan;
 import throng.client.ids.PhoneHash;
@@ -567,6 +568,50 @@ class RecordParserTest {
           .isEqualTo(atCell);
       assertThat(read(parser(Kind.PROTOBUF, folder.resolve("event.proto"), plan), protobuf))
           .isEqualTo(atCell);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("feed-68: under a lone schema, another file's message with like fields is read")
+  void aMessageOfAnotherFileIsInvalid() throws IOException {
+    String fields = " { string phone = 1; int64 time = 2; double lat = 3; double lon = 4; }";
+    RecordParser parser = parser(Kind.PROTOBUF, "syntax = \"proto3\"; message Fix" + fields, "");
+    byte[] home =
+        ProtoSchema.load(file("home.proto", "syntax = \"proto3\"; message Home" + fields), "Home")
+            .types()
+            .protoAdapter("Home", false)
+            .encode(Map.of("phone", "15550100", "time", TIME, "lat", 45.5, "lon", 10.25));
+
+    assertThat(read(parser, Bytes.concat(new byte[] {0, 0, 0, 0, 8, 0}, home)))
+        .isNotInstanceOf(Report.class);
+  }
+
+  @Test
+  void anOperatorsCodeOf0AndApicuriosNameOfTheMessageAreRead() throws IOException {
+    Path file =
+        file(
+            "plan.csv",
+            "radio,mcc,mnc,cell,lat,lon,range\nLTE,460,0,7,45.5,10.25,1000\n"
+                + "GSM,460,0,7,45.5,10.5,1000\nLTE,460,1,7,45.5,10.75,1000\n");
+    Path schema =
+        file(
+            "event.proto",
+            "syntax = \"proto3\"; enum R { NONE = 0; RAT_LTE = 1; } message E { string phone = 1;"
+                + " int64 time = 2; uint32 mcc = 3; uint32 mnc = 4; uint32 cell = 5; R rat = 6; }");
+    byte[] event =
+        ProtoSchema.load(schema, "E")
+            .types()
+            .protoAdapter("E", false)
+            .encode(
+                Map.of("phone", "15550100", "time", TIME, "mcc", 460, "cell", 7, "rat", "RAT_LTE"));
+    byte[] named = {0, 0, 0, 0, 7, 3, 10, 1, 'E'};
+    Report atCell = new Report("15550100", TIME, 45.5, 10.25, NONE, NONE, 820);
+
+    try (CellPlan plan = CellPlan.watch(file, CellPlan.Options.DEFAULT, note -> {})) {
+      RecordParser parser = parser(Kind.PROTOBUF, schema, plan);
+      assertThat(read(parser, event)).isEqualTo(atCell);
+      assertThat(read(parser, Bytes.concat(named, event))).isEqualTo(atCell);
+      assertThat(read(parser, Bytes.concat(named, new byte[1], event))).isEqualTo(atCell);
     }
   }
 

@@ -1,0 +1,148 @@
+package throng.client.cells;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.client.ids.IdText;
+import throng.client.input.Cells;
+import throng.client.input.Cells.Site;
+import throng.client.input.Cells.UnknownCellException;
+import throng.client.input.ReportField;
+import throng.client.input.RowParser;
+
+/**
+ * Finds an event's cell in one reading of a plan, by every part of its name that both give. Any
+ * thread may use it.
+ */
+final class CellIndex {
+  /** Stands for the area in the key of a row that has none, where other rows have one. */
+  static final long ANY_AREA = CellIds.START + 1;
+
+  /** It is in no service area, even with its latitude and longitude swapped. */
+  private static final Site ABROAD = new Site(-89.9, 179.9, Sectors.LEAST_ACCURACY);
+
+  private final CellTable table;
+  private final List<PlanColumn> parts;
+  private final boolean hasAreas;
+  private final boolean hasNetworks;
+  private final int mostGroups;
+  private final BitSet countries;
+
+  /** What an event says of its cell. The area is empty if it or the plan gives none. */
+  private record Name(String id, String area, long network, long key) {}
+
+  /**
+   * @param mostGroups of any id in the plan, as {@link CellIds#groups} counts them
+   * @param countries those that the plan names, as {@link Network#country}
+   */
+  CellIndex(CellTable table, PlanHeader header, int mostGroups, BitSet countries) {
+    this.table = table;
+    this.mostGroups = mostGroups;
+    this.countries = countries;
+    parts = header.parts;
+    hasAreas = header.has(PlanColumn.AREA);
+    hasNetworks = !parts.isEmpty() || header.has(PlanColumn.RADIO);
+  }
+
+  Cells.Lookup ofIds(List<String> ids) {
+    @Nullable Name[] names = new Name[ids.size()];
+    for (int i = 0; i < names.length; i++) {
+      names[i] = name(ids.get(i), "", 0, "");
+    }
+    return lookUp(names);
+  }
+
+  Cells.Lookup ofRows(List<? extends RowParser.Fields> rows) {
+    @Nullable Name[] names = new Name[rows.size()];
+    for (int i = 0; i < names.length; i++) {
+      names[i] = name(rows.get(i));
+    }
+    return lookUp(names);
+  }
+
+  /** Null for a subscriber who is abroad. */
+  private @Nullable Name name(RowParser.Fields row) {
+    String id = row.text(ReportField.CELL).strip();
+    String plmn = row.text(ReportField.PLMN).strip();
+    boolean hasPlmn = Network.isPlmn(plmn);
+    if (hasPlmn && IdText.isNoValue(id) && isAbroad(plmn, row)) {
+      return null;
+    }
+    if (!hasNetworks) {
+      return new Name(id, "", 0, CellIds.key(id));
+    }
+    String radio = row.text(ReportField.RADIO).strip();
+    long network;
+    if (hasPlmn) {
+      network = Network.ofPlmn(plmn, radio);
+    } else if (row.layout().namesHomeNetwork()) {
+      network = Network.of("", "", radio);
+    } else {
+      network =
+          Network.of(row.text(ReportField.MCC).strip(), row.text(ReportField.NET).strip(), radio);
+    }
+    return name(id, row.text(ReportField.AREA).strip(), network, radio);
+  }
+
+  /** An id that is joined from its parts, as {@code 222-1-10-7} is, needs no other column. */
+  private Name name(String id, String area, long network, String radio) {
+    if (!parts.isEmpty() && CellIds.groups(id) > mostGroups) {
+      String[] groups = CellIds.split(id.strip(), parts.size());
+      if (!groups[parts.size()].isEmpty()) {
+        id = groups[parts.size()];
+        area = part(groups, PlanColumn.AREA);
+        network =
+            parts.contains(PlanColumn.PLMN) && Network.isPlmn(groups[0])
+                ? Network.ofPlmn(groups[0], radio)
+                : Network.of(part(groups, PlanColumn.MCC), part(groups, PlanColumn.NET), radio);
+      }
+    }
+    return hasAreas && !IdText.isNoValue(area)
+        ? new Name(id, area, network, CellIds.key(CellIds.add(CellIds.START, area), id))
+        : new Name(id, "", network, CellIds.key(id));
+  }
+
+  private String part(String[] groups, PlanColumn column) {
+    int at = parts.indexOf(column);
+    return at < 0 ? "" : groups[at];
+  }
+
+  /** Home is the plan's country, or the subscriber's if the plan names none. */
+  private boolean isAbroad(String plmn, RowParser.Fields row) {
+    int country = Network.country(Network.ofPlmn(plmn, ""));
+    if (!countries.isEmpty()) {
+      return !countries.get(country);
+    }
+    int own = Network.country(Network.of(row.text(ReportField.MCC).strip(), "", ""));
+    return own != 0 && own != country;
+  }
+
+  private Cells.Lookup lookUp(@Nullable Name[] names) {
+    long[] keys = new long[names.length];
+    for (int i = 0; i < keys.length; i++) {
+      Name name = names[i];
+      keys[i] = name == null ? 0 : name.key;
+    }
+    table.prefetch(keys);
+    return (row, timeMillis) -> locate(names[row], timeMillis);
+  }
+
+  private Site locate(@Nullable Name name, long timeMillis) throws UnknownCellException {
+    if (name == null) {
+      return ABROAD;
+    }
+    Site site = table.get(name.key, name.network, timeMillis);
+    if (site == null && !name.area.isEmpty()) {
+      site = table.get(CellIds.key(ANY_AREA, name.id), name.network, timeMillis);
+    }
+    if (site == null) {
+      throw new UnknownCellException(
+          "is not in the plan"
+              + (table.has(CellIds.key(name.id))
+                  ? " with the event's radio, mcc, net and area. If one of those is not the cell's,"
+                      + " read none, as with --column mcc="
+                  : ""));
+    }
+    return site;
+  }
+}
