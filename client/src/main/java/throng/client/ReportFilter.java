@@ -165,7 +165,7 @@ final class ReportFilter {
     boolean shared =
         use != PositionUse.WITHHELD
             && Double.isNaN(accuracy)
-            && !(speed > 0)
+            && !(speed > 0 && !Report.impossibleSpeed(speed))
             && isShared(phone, lat, lon, epoch);
     if (use == PositionUse.WITHHELD || (shared && !session.proxies.takeSharedPoints())) {
       addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon), Rows.remainder(lat, lon));

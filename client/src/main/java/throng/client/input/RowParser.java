@@ -185,7 +185,8 @@ public final class RowParser {
         !Double.isNaN(lat)
             && measure(row, ReportField.ACCURACY) > 0
             && (lat != 0 || number(row, ReportField.LON) != 0);
-    return !hasFix && !IdText.isNoValue(row.text(ReportField.CELL).strip());
+    boolean mayBeAbroad = Double.isNaN(lat) && !row.text(ReportField.PLMN).isBlank();
+    return mayBeAbroad || (!hasFix && !IdText.isNoValue(row.text(ReportField.CELL).strip()));
   }
 
   private static Report atCell(Fields row, String phone, long time, Cells.Lookup cells, int index)

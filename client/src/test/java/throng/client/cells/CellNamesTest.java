@@ -70,6 +70,8 @@ class CellNamesTest {
           mcc,mnc,cell | 262,02,222010000007001 | at 18.0
           mcc,mnc,plmn,cell | 262,02,22201,8 | at 13.0
           mcc,mnc,plmn,cell | 222,01,20801, | at 179.9
+          plmn,cell,lat,lon | 20801,,, | at 179.9
+          plmn,cell,lat,lon | 20801,,48,2 | at 2.0
           mcc,mnc,plmn,cell | 262,02,22201, | cell is missing
           """)
   void everyPartThatBothGiveIsUsed(String names, String values, String found) throws IOException {

@@ -125,6 +125,20 @@ class ReportValuesTest {
   }
 
   @Test
+  void aSpeedThatMeansUnknownDoesNotMakeACellsPointAFix() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    long now = cluster.world.nowMillis();
+    for (int phone = 0; phone < 300; phone++) {
+      cluster.send(feed, new Report("p" + phone, now, 45.0005123, 10.0005456, 999, 511));
+    }
+    cluster.finish(feed);
+
+    assertThat(cluster.totals().getOrDefault(Verdict.INACCURATE, 0L))
+        .isGreaterThan(300L - Parameters.DEFAULT_K);
+  }
+
+  @Test
   void aReportWithoutAPositionHasNoneWhateverTheMaximumError() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     List<Verdict> verdicts = new ArrayList<>();
