@@ -175,17 +175,10 @@ class BackupIT {
     for (Path node : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
       serve(node.getFileName().toString());
     }
-    Installed.await(
-        "it names the remedy",
-        () -> throng.run("status", "--dir", OPERATOR).out().contains("throng place give-up"));
-    Installed.await(
-        "it restores",
-        () ->
-            throng
-                .run("restore", BACKUP, "--partial", "--dir", OPERATOR)
-                .err()
-                .contains("The rest is restored"));
-    Installed.await("it asks", () -> status().contains("throng reopen"));
+    awaitReady();
+    assertThat(failed("restore", BACKUP, "--partial", "--dir", OPERATOR))
+        .contains("throng place give-up", "The rest is restored");
+    Installed.await("it names the remedy", () -> status().contains("throng place give-up"));
 
     assertThat(throng.ok("place", "give-up", "--dir", OPERATOR).out())
         .contains("Gave up " + sheets.get(0).places() + " places");
