@@ -28,6 +28,7 @@ A second tester found that each change of one flow place stored all of them agai
 **Measured.** The tester's script makes and revokes 28 keys, and every later command succeeds.
 In another run, release 0.7.0 filled a catalog with zonings and keys, to 4.46 MB. After a rolling upgrade, `zone add` left 0.65 MB, and a closed answer had its bytes.
 Keys and 2,000 exclusions then took it to 7.9 MB, with storage on its default heap. A setting, a revocation, a restart of all nodes and a backup still worked. So did a restore of the backup that 0.7.0 had made, onto empty disks.
+With 99,900 flow places, one more stop adds about 350 bytes, where it added 590,000.
 
 
 **Cost.** Storage takes a catalog of 12 MiB, up from 5.5. `key list` shows no scope for a revoked key; the audit trail has it.

@@ -16,5 +16,6 @@
 Proxies don't go on without a sheet by themselves. One that has it would count other places than one that lacks it, and their tallies are added up.
 
 **Test.** `BackupIT.aBackupKeepsSheetsTwiceAndOneThatIsLostCanBeGivenUp`. With the tester's script, no answer is lost.
+That test broke the first form of the fix: a proxy that was waiting for the sheet looked at no later catalog, so it never learned that it had been given up. `SheetSupplyTest` now has that case.
 
 **Cost.** Up to 96 MiB more in a backup. Giving up needs cluster version 8. A name that is added again has no history, and if only its earlier drawing was lost, that time is answered as for an area.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,11 +22,12 @@ import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.Router;
 import throng.protocol.sheets.SheetFolder;
+import throng.protocol.sheets.SheetLibrary;
 import throng.protocol.sheets.SheetProtocol;
 
 /** A place is added in a sheet. */
 class SheetSupplyTest {
-  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
   private final Place park =
       new Place(
           2,
@@ -74,14 +76,39 @@ class SheetSupplyTest {
     assertThat(folders).allSatisfy(folder -> assertThat(folder.read(sheet)).contains(file));
   }
 
-  private void addPark() {
+  @Test
+  void proxiesThatWaitForALostSheetGoOnOnceItIsGivenUp() throws IOException {
+    Catalog added = addPark();
+    for (var proxy : cluster.proxies) {
+      Path own = SheetFolder.in(proxy.context().data()).file(sheet);
+      proxy.crash();
+      Files.delete(own);
+    }
+    cluster.proxies.forEach(proxy -> proxy.start());
+    cluster.world.runFor(20_000);
+    assertThat(problems()).filteredOn(SheetLibrary.lack()::equals).hasSize(3);
+
+    cluster.propose(
+        added.withVersion(added.version() + 1).with(CatalogPart.LOST_SHEETS, added.sheets()));
+    cluster.world.runFor(5000);
+    assertThat(problems()).doesNotContain(SheetLibrary.lack());
+    assertThat(cluster.proxies).allMatch(proxy -> proxy.service().status().ready());
+  }
+
+  private List<String> problems() {
+    return cluster.proxies.stream()
+        .flatMap(proxy -> proxy.service().status().problems().stream())
+        .toList();
+  }
+
+  private Catalog addPark() {
     Network operator = cluster.world.client("adder", Role.OPERATOR).network();
     for (var proxy : cluster.proxies) {
       cluster.world.await(
           operator.call(proxy.node(), SheetProtocol.WRITE, new SheetProtocol.File(file), 5000));
     }
     Catalog first = cluster.world.catalog();
-    cluster.propose(
+    return cluster.propose(
         first
             .withVersion(2)
             .with(CatalogPart.PLACE_SHEETS, PlaceSheets.NONE.plus(List.of(file), park)));

@@ -29,12 +29,14 @@ public final class PlaceIndexCache {
 
   private final Loop loop;
   private final Parameters parameters;
+  private final LedgerClient ledgerClient;
   private final SheetLibrary library;
   private final SheetServer server;
   private @Nullable Entry newest;
   private @Nullable String problem;
 
   PlaceIndexCache(NodeContext context, LedgerClient ledgerClient) {
+    this.ledgerClient = ledgerClient;
     loop = context.loop();
     parameters = context.settings().parameters();
     SheetFolder folder = SheetFolder.in(context.data());
@@ -72,7 +74,9 @@ public final class PlaceIndexCache {
     return Optional.ofNullable(problem).or(server::problem);
   }
 
-  /** It does not fail for want of a sheet, but waits until a node has that. */
+  /**
+   * It does not fail for want of a sheet, but waits until a node has that, or the places change.
+   */
   CompletableFuture<PlaceIndex> get(Catalog catalog, long carryMillis) {
     if (newest == null || !newest.catalog.hasPlacesOf(catalog)) {
       problem = null;
@@ -100,7 +104,9 @@ public final class PlaceIndexCache {
           entry.index.complete(index);
         },
         failure -> {
-          if (failure.code() == CallException.Code.UNAVAILABLE && entry.equals(newest)) {
+          if (failure.code() == CallException.Code.UNAVAILABLE
+              && entry.equals(newest)
+              && entry.catalog.hasPlacesOf(ledgerClient.catalog())) {
             problem = failure.getMessage();
             loop.schedule(RETRY_MILLIS, () -> load(entry));
           } else {
