@@ -128,6 +128,7 @@ class ReportValuesTest {
   void aSpeedThatMeansUnknownDoesNotMakeACellsPointAFix() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.feed("a");
+    feed.setDefaultAccuracy(Double.NaN);
     long now = cluster.world.nowMillis();
     for (int phone = 0; phone < 300; phone++) {
       cluster.send(feed, new Report("p" + phone, now, 45.0005123, 10.0005456, 999, 511));
