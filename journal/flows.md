@@ -112,7 +112,7 @@ The checker works their legs and rations out by itself. It runs with no holdback
 - Under the feed clock, a period closes only if the recording goes on for 21 minutes past its end, and a hole of over an hour there makes it a gap. A hole is a gap, and a gap has no blocks. Sealing an empty epoch instead would publish a count of 0.
 - The catalog keeps every zoning, at up to 1 MB each, within its 4 MiB. They could go into sheets, as places do.
 - [No bound allows for rationed legs](bug-est-84-no-bound-allows-for-the-ration.md). [Trails](flows-trails.md) have since replaced the open visits, and the rule for short memory.
-- A day's tallies are on the heap for a minute, and no limit counts them. The design reckons 2.4 million rows for 4 million phones.
+- A day's tallies are on the heap for a minute, and no limit counts them. [They have since been made far smaller](bug-core-78-a-days-flow-tallies-fill-the-heap.md). The design reckons 2.4 million rows for 4 million phones.
 - `SavedDataIT` has no fixture with flows. `FlowBlockTest` holds one block's bytes.
 
 ## Wrong guesses

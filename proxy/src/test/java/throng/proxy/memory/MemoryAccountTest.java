@@ -1,0 +1,51 @@
+package throng.proxy.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import throng.client.wire.Rows;
+import throng.proxy.memory.MemoryAccount.Claim;
+import throng.proxy.memory.MemoryAccount.Use;
+
+class MemoryAccountTest {
+  private static final long HEAP = 4_000_000_000L;
+
+  private final MemoryAccount account = new MemoryAccount(MemoryAccount.limitBeside(HEAP));
+
+  @Test
+  void theLimitsAreThoseOfTheManual() {
+    assertThat(account.reports()).isEqualTo(HEAP / 500);
+    assertThat((double) account.phones() / (double) account.reports()).isBetween(1.75, 1.76);
+    assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.6, 1.61);
+    assertThat(account.mostForVisitors()).isEqualTo(HEAP / 4);
+  }
+
+  @Test
+  void aLongGracesRowsFitBesideTheTables() {
+    account.add(Use.TABLES, account.reports() * 80);
+
+    assertThat(account.reports(7.3)).isEqualTo(account.reports());
+    assertThat(account.roomForRows()).isGreaterThan(73 * account.reports() * Rows.BYTES / 10);
+    assertThat(account.reports(64) * 64 * Rows.BYTES).isLessThanOrEqualTo(account.limit() / 2);
+  }
+
+  @Test
+  void aTallyLeavesRowsTheirPartAndAStandbyItsOwn() {
+    while (account.fits(Claim.TALLY, 1 << 20)) {
+      account.add(Use.SCANS, 1 << 20);
+    }
+
+    assertThat(account.fits(Claim.REPORTS, 3 * account.reports() * Rows.BYTES)).isTrue();
+    assertThat(account.fits(Claim.STANDBY_SCAN, account.limit() / 16)).isTrue();
+    assertThat(account.fits(Claim.EARLY_SCAN, 0)).isFalse();
+  }
+
+  @Test
+  void talliesMayAddLessToAHeapThatVisitorsFill() {
+    account.addToHeap(HEAP / 5);
+    assertThat(account.fitsHeap()).isTrue();
+
+    account.setKeptOnHeap(HEAP / 4);
+    assertThat(account.fitsHeap()).isFalse();
+  }
+}
