@@ -28,6 +28,7 @@ A trip's first and last place were read from two things that exist for other end
 
 Both holders must spend a ration alike, so they must change rules in the same epoch. A proxy's own catalog may be ahead of the epoch's, so `Terms` and `Decision` now carry the cluster's version.
 Until it is 8, `OpenVisits` is the rule of 0.7.0. It then hands its open and logged visits over, so a ride that is under way keeps its places (`FlowSweepTest`).
+In one run on real processes, 0.7.0 was upgraded node by node, and finished, each during a ride of 300 phones. Every hour had all 300, between the right stations.
 
 ## The test
 
