@@ -34,7 +34,7 @@ class CrowdTables:
     def tiles_in(self, epoch):
         return self.standing(epoch, surely)
 
-    def phones(self, epoch):
+    def standings(self, epoch):
         """Those that surely stand, may stand, are on, and were acknowledged in this epoch."""
         choices = [
             surely,
@@ -42,7 +42,11 @@ class CrowdTables:
             lambda verdicts, later: True,
             lambda verdicts, later: (verdicts == COUNTED) & (later == 0),
         ]
-        tiles = (self.standing(epoch, takes) for takes in choices)
+        return [self.standing(epoch, takes) for takes in choices]
+
+    def phones(self, epoch):
+        """The same, as numbers by tile."""
+        tiles = self.standings(epoch)
         return [np.bincount(each + 1, minlength=CROWD_TILES + 1)[1:] for each in tiles]
 
     def verdicts_of(self, epoch):

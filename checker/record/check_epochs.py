@@ -5,9 +5,11 @@ import collections
 import numpy as np
 
 from check_crowd import tile_of
+from evenness import may_be_even, phones_of
 from history import CROWD_AREAS
+from suspects import suspects
 from world import AREAS, COUNTED, DUPLICATE, FEED, FEEDS, NONE, OUTSIDE, PLACES, SPARSE, VERDICTS
-from world import CROWD_TILES, EXCLUDED, TILE_HEIGHT, TILE_WIDTH, K, sides
+from world import EXCLUDED, TILE_HEIGHT, TILE_WIDTH, K, sides
 
 EDGE = 2e-5  # degrees: a phone this near an edge may be on either side
 SMALLEST_SIDE = 100  # of a region, in metres
@@ -96,7 +98,11 @@ class Epoch:
     def check_crowds_verdicts(self):
         verdicts, start = self.crowd_verdicts, self.number * 10
         lost = sum(verdicts.values()) - verdicts["counted"] - verdicts["duplicate"]
-        killed = any("stop:crowd" in fault["spec"] for fault in self.history.faults)
+        # A killed feed has yet to hear of the two epochs before.
+        killed = any(
+            "stop:crowd" in fault["spec"] and fault["start"] - 30 < start < fault["well"]
+            for fault in self.history.faults
+        )
         if verdicts["none"] and not killed:
             self.report("F1", f"{verdicts['none']} of the crowd's reports got no verdict")
         if verdicts.keys() - {
@@ -160,11 +166,11 @@ class Epoch:
     def check_total(self):
         stores = f"stores {self.total} phones, of"
         if self.total > self.most.total + self.slack:
-            self.report("C9", f"{stores} at most {self.most.total}")
+            self.report("C9", f"{stores} at most {self.most.total}{suspects(self)}")
         if self.total < self.acknowledged.total and self.acknowledged.total >= K:
-            self.report("C1", f"{stores} {self.acknowledged.total} acknowledged")
+            self.report("C1", f"{stores} {self.acknowledged.total} acknowledged{suspects(self)}")
         elif not self.whole and self.within_budget:
-            self.report("C2", f"{stores} {self.least.total} that stand")
+            self.report("C2", f"{stores} {self.least.total} that stand{suspects(self)}")
         if self.fully_loaded and self.within_budget and self.total < 0.99 * self.ideal.total:
             self.report("C22 phones", f"{stores} {self.ideal.total} that are on")
 
@@ -195,9 +201,11 @@ class Epoch:
 
     def check_tiles(self):
         least, most = (collections.Counter(crowd.tiles()) for crowd in (self.surely, self.most))
+        # The proxies move a phone by their own arithmetic, so one near an edge may be beyond it.
+        ways = [self.acknowledged.tiles(x, y) for x in (-EDGE, EDGE) for y in (-EDGE, EDGE)]
         wrong = sum(
-            least[tile] >= K + 2 if self.sparse[report] else most[tile] < K - 1
-            for report, tile in zip(self.acknowledged.placed, self.acknowledged.tiles())
+            all(least[t] >= K + 2 if self.sparse[report] else most[t] < K - 1 for t in tiles)
+            for report, *tiles in zip(self.acknowledged.placed, *ways)
             if not self.history.coarse[report]  # it may have been spread into the next tile
         )
         if wrong:
@@ -287,20 +295,20 @@ class Epoch:
         if area == "all":
             least, most, due = self.total, self.total, self.ideal.total
         elif not self.whole or self.most.total - self.least.total >= 100:
-            count = point["count"]
+            low, high = point["count"] - 250, point["count"] + 250
             if area in CROWD_AREAS:  # their boxes cut regions, but hold all of their tiles' phones
-                count = self.stored_by_tile[CROWD_AREAS[area]].sum()
-            slack = 250 * (CROWD_TILES if area == "crowd" else 1)
-            least, most = max(least, point["min"], count - 250), min(
-                most, point["max"], count + slack
-            )
+                stored = self.stored_by_tile[CROWD_AREAS[area]]
+                low, high = stored.sum(), (stored + self.history.most_in_a_tile).sum()
+            least, most = max(least, point["min"], low), min(most, point["max"], high)
         low, high, coverage = min(1, least / max(1, due)), most / max(1, due), point["coverage"]
         self.coverage[area] = (point["complete"], coverage, low)
         in_doubt = point["complete"] is None and coverage is None
         excused = in_doubt and self.history.may_have_switched_off(area, self.number * 10)
-        surged = self.history.follows_a_surge(self.number * 10)
-        if not (excused or in_doubt and surged) and (coverage == 1) == (point["complete"] is False):
-            self.report("C21", f"{area}: coverage {coverage} beside complete {point['complete']}")
+        bug = self.history.known_bug(self.number * 10) if coverage is None else ""
+        if not excused and (coverage == 1) == (point["complete"] is False):
+            self.report(
+                "C21" + bug, f"{area}: coverage {coverage} beside complete {point['complete']}"
+            )
         if not self.fully_loaded:
             return
         if self.history.record["options"]["period"] > LONGEST_PERIOD:
@@ -315,9 +323,9 @@ class Epoch:
         if point["complete"] is not False and high < 0.98:
             self.report("C18", f"{area}: complete is {point['complete']} for {truth}")
         elif coverage is None:
-            unknown = surged or self.history.may_lack_tables(self.number * 10)
-            if high < 0.98 and area in memory.was_complete and not unknown:
-                self.report("C19", f"{area}: no coverage for {truth}")
+            short = high < 0.98 and area in memory.was_complete and not self.history.lost_ledger
+            if short and (area == "all" or may_be_even(*phones_of(self, area))):
+                self.report("C19" + bug, f"{area}: no coverage for {truth}")
         elif not low - 0.02 <= coverage <= high + 0.02:
             self.report("C19", f"{area}: coverage {coverage} for {truth}")
 

@@ -48,6 +48,7 @@ class Crowd:
     lon: np.ndarray
     lat: np.ndarray
     spread: np.ndarray  # how far each may be from there
+    moved: np.ndarray  # whether it was carried there along its velocity
     total: int  # with the phones that have no position, and those of crowd.py
     by_tile: np.ndarray  # the latter
 
@@ -62,9 +63,11 @@ class Crowd:
         across = (self.lon >= west - margin) & (self.lon < east + margin)
         return across & (self.lat >= south - margin) & (self.lat < north + margin)
 
-    def tiles(self):
-        columns = ((self.lon + 1e-10) // TILE_WIDTH).astype(int)
-        return columns * 10000 + ((self.lat + 1e-10) // TILE_HEIGHT).astype(int)
+    def tiles(self, east=0.0, north=0.0):
+        """With the moved phones so many degrees further."""
+        columns = ((self.lon + east * self.moved + 1e-10) // TILE_WIDTH).astype(int)
+        rows = ((self.lat + north * self.moved + 1e-10) // TILE_HEIGHT).astype(int)
+        return columns * 10000 + rows
 
 
 class History:
@@ -74,6 +77,9 @@ class History:
         self.record, self.faults, self.broken = record, record["faults"], {}
         self.answers = [Answer(*answer) for answer in record["answers"]]
         self.polls = [Poll(*poll) for poll in record["polls"]]
+        self.lost_ledger = any(
+            re.search("(empty|old):(proxies|everything)", fault["spec"]) for fault in self.faults
+        )
         self.crowd_tables = CrowdTables(record["crowd"] or NO_CROWD)
         self.read_reports()
         self.work_out_fates()
@@ -100,16 +106,11 @@ class History:
             if not any("die:" in each["spec"] for each in begun)
         )
 
-    def follows_a_surge(self, time):
-        """Its phones have gone at once, and the missing may be among them."""
-        return any("surge" in f["spec"] and -10 < time - f["healed"] < 60 for f in self.faults)
-
-    def may_lack_tables(self, time):
-        """Proxies of two sites have died, so phones may be unknown."""
-        lost_ledger = re.compile("(empty|old):(proxies|everything)")
-        return any(lost_ledger.search(fault["spec"]) for fault in self.faults) or any(
-            fault["lost_tables"] for fault in self.faults_between(time, time + 12)
-        )
+    def known_bug(self, time):
+        """What a missing coverage's label gains after a surge or lost tables. It is no excuse."""
+        surged = any("surge" in f["spec"] and -10 < time - f["healed"] < 60 for f in self.faults)
+        lost = any(fault["lost_tables"] for fault in self.faults_between(time, time + 12))
+        return " (cover-133)" if surged or lost else ""
 
     def read_reports(self):
         reports = self.reports = self.record["reports"]
@@ -190,7 +191,9 @@ class History:
         lon = rows[:, LON] + metres * np.sin(heading) / (111507 * np.cos(np.radians(rows[:, LAT])))
         total = len(np.unique(self.phone[ids])) - (len(winners) - len(inside))
         spread, total = SPREAD * self.coarse[placed], total + int(by_tile.sum())
-        return Crowd(winners, placed, self.phone[placed], lon, lat, spread, total, by_tile)
+        return Crowd(
+            winners, placed, self.phone[placed], lon, lat, spread, metres > 0, total, by_tile
+        )
 
     def faults_between(self, start, end):
         def felt_until(fault):

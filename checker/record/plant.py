@@ -21,7 +21,7 @@ from check import check
 from check_replay import check_replay
 from crowd import HOPS
 from ids import is_of_another_kind
-from world import COUNTED, OPTED_OUT_ONE_IN, OVERLOADED, PHONE, UNSENT
+from world import COUNTED, OPTED_OUT_ONE_IN, OVERLOADED, PHONE, SPARSE, SPEED, TIME, UNSENT
 
 
 def calm_cycle(record):
@@ -54,6 +54,21 @@ def count_phones(chosen):
         verdicts[np.nonzero(chosen(phones))[0][50 % chosen(phones).sum()], 2] = COUNTED
 
     return plant
+
+
+def call_a_carried_driver_sparse(record):
+    verdicts = record["verdicts"]
+    reports = record["reports"][verdicts[:, 0].astype(int)]
+    moved = (reports[:, SPEED] > 10) & (reports[:, TIME] < verdicts[:, 1] * 10000)
+    verdicts[np.nonzero(moved & (verdicts[:, 2] == COUNTED))[0][50], 2] = SPARSE
+
+
+def withhold_coverage(body):
+    reply = json.loads(body)
+    for point in reply["series"]:
+        if point["complete"] is False:
+            point["coverage"] = None
+    return json.dumps(reply).encode()
 
 
 def raise_first(body, field, by=1):
@@ -115,12 +130,18 @@ def misplace_a_count(record):
     bounds[max(bounds, key=bounds.get)] = (0, 100)
 
 
-# Each error: the check that must find it, the option that it needs, and what plants it.
+# Each error: the check that must find it, the option or fault that it needs, and what plants it.
 ERRORS = [
     ("C2", "crowd", lose_a_carried_phone),
     ("T1", "crowd", count_stale_reports),
     ("C25", "crowd", go_on_shedding),
     ("C18", "crowd", lose_unseen),
+    ("V7", "seed", call_a_carried_driver_sparse),
+    (
+        "C19",
+        "stop:csv",
+        change("answers", lambda a: a[3:5] == ("series", "east"), withhold_coverage),
+    ),
     ("C20", "seed", in_series("north", complete=False, coverage=0.9)),
     ("C8", "seed", in_series("slice", count=1)),
     ("C16", "seed", change("answers", lambda a: a[3] == "again", lambda b: raise_first(b, "max"))),
@@ -155,7 +176,8 @@ def findings(folder, error=None):
 
 def options_of(folder):
     record = pickle.loads((folder / "record.pickle").read_bytes())
-    return record.get("options", {"replay": True})
+    options = record.get("options", {"replay": True})
+    return options | {spec.split("+")[0]: True for spec in options.get("faults", [])}
 
 
 def main():

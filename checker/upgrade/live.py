@@ -234,7 +234,6 @@ def upgrade(cluster):
     if stated:
         cluster.operate("set", *stated)
     say("step 2: the nodes, and one feed")
-    first_moved = time.time()
     order = random.Random(cluster.options.seed).sample(NODES, len(NODES))
     if cluster.options.back:
         for program in (new, old):
@@ -249,9 +248,6 @@ def upgrade(cluster):
     senders[0].close()
     check_keys(cluster, keys, "before the finish")
     say(cluster.operate("upgrade", "finish"))
-    if first_moved - 3 * EPOCH < seconds_of(excluded_from) < time.time() + EPOCH:
-        say("step 5: the clinic's ground has lost its phones meanwhile, so its source is retired")
-        cluster.operate("source", "retire", "csv")
     time.sleep(60)
     say("the last old feed is replaced by one that has no list of its own")
     senders.append(CsvFeed(cluster, "old", new))
