@@ -1,6 +1,6 @@
 # core-52: two short totals were never explained
 
-**Found by** a model that read the journal, the manual and the history of release 0.5.0. **One was most likely the checker's mistake. The other is open.** A later run's two were the checker's mistake.
+**Found by** a model that read the journal, the manual and the history of release 0.5.0. **One was most likely the checker's mistake. The other is open,** as is [a total with seven too many](#evidence-that-names-phones). A later run's two were the checker's mistake.
 
 **How it showed.** [Seed 42109](running-the-sources-checks.md), on starved cores, stored 66 phones fewer than the checker expected. [A run with a thin link](bug-core-38-no-time-for-a-detour.md) stored one too few.
 The runs' records are gone.
@@ -80,3 +80,17 @@ Each of these doubts came from one verdict with two meanings: `inaccurate` was s
 The second kind is now `late`, `future`, `overloaded` or `unavailable`, which undoes half of [feed-18](bug-feed-18-outside-gets-late.md)'s fix. `LabelsTest.aPoorFixThatTakesNoEffectSaysWhy` and `FeedEndingsTest` show it.
 
 **Cost.** A program that counts `late` verdicts now counts late poor fixes too.
+
+## Evidence that names phones
+
+One starved run of `FreshnessIT`, before [feed-57](bug-feed-57-a-stalled-feed-takes-an-old-time.md)'s fix, stored seven phones too many. Its record is gone too.
+
+Storage names nobody, so a wrong total can only be traced to phones whose reports had some fate in common. Both checkers now list each fate with its phones, the rarest first:
+`chaos` in `reports/EPOCH-suspects.txt`, and the record in its finding. A fate that as many phones share as the total is off names them.
+
+| Total | A way to get it with no lost or doubled phone | How far that is shown |
+|---|---|---|
+| One too few | A phone's `outside` report takes it out of the total. If its JSON answer is slow, the record leaves that report in doubt, and its *model* keeps the phone. The run then prints a total one under the model, and rightly no finding. | Seen in the runs below, with the phones named. The old entry says only "one phone fewer than its model", so it may have been this. |
+| Seven too many | feed-57 counted reports an epoch early. The checker leaves such a report out of that epoch, so a phone with no other is one too many. | That run had feed-57. `ReportCheckTest.aReportThatIsCountedAnEpochEarlyMakesTheTotalTooLarge` shows the arithmetic, and no more. |
+
+`Sender` and `VerdictTracker` were read for a refusal of a row that a proxy may hold. A parcel is refused there only with no exposure left, and is otherwise `unknown`. The proxies' tables were not read.

@@ -20,7 +20,16 @@ The load of a checked run changed with the hour, since each report's luck was dr
 The cluster's secrets are still random, and so is the holdback: a way to make keys from a seed does not belong in a release. [cover-60](bug-cover-60-thin-tiles-make-an-even-loss-uneven.md) turned on those, so `EvenLossTest` tries hundreds.
 
 **Still open.** `PromisesIT` fails on shared cores, since the cluster is then really late. At a load average of about 140 on 32 cores, its larger night counted two epochs 22 s late, with no fault.
-The record check can raise a false alarm at a tile's edge. Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
+Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
 Its larger night also sheds at first if it shares four cores with another run. It passed alone on four, and CI gives it eight.
 
-**Test.** `CompletenessCheckTest.aCoverageMayAllowForPhonesThatWereHandedOverLate` is marked, for [the right coverage that is found too low](bug-core-52-two-short-totals.md#that-runs-coverages).
+No test is marked for that. The runner can't give it cores that another program takes, and a later limit would be a weaker check.
+
+## A right coverage was found too low: fixed
+
+`chaos` left out of an area the phones that had run out because [its own sending was late](bug-core-52-two-short-totals.md#that-runs-coverages). The cluster rightly missed them.
+Each report now has the time at which it was due. A phone that would have been in the epoch, had its report been handed over then, is *held up*, and a `coverage` may count it as missing or not.
+Reports that the load means to be late excuse nothing, so a punctual run is held as closely as before. No `false` is demanded or excused by this.
+
+`CompletenessCheckTest.aCoverageMayAllowForPhonesThatWereHandedOverLate` was marked, and passes now that its reports say when they were due. It also demands a finding for a number that is 0.03 lower still.
+[The record's false alarm at a tile's edge](bug-test-31-two-faults-of-the-records-check.md) is fixed too.

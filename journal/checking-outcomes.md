@@ -22,6 +22,7 @@ The last sender's rule would have needed a third copy.
 
 A `false` while nobody is kept out: for the carry after a hole, for refused or delayed rows whose phones still stand, and after phones are back from one long silence.
 So a hold that is too short shows only if it keeps somebody out. Late rows now excuse a `false` for a carry, and not only in their own epoch.
+[Two of those demands are back](bug-test-30-checks-that-were-loosened.md).
 
 A first draft also dropped the demand for a new source's first carry, since the load's phones all report at once, and the count is then whole.
 But no proxy can know that, so a `true` there is a guess. The demand is back.

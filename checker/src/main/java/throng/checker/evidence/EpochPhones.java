@@ -62,8 +62,10 @@ public final class EpochPhones {
   private static final int DOUBT_STEP = 20;
 
   private static final Presence[] PRESENCES = Presence.values();
+  private static final ByteBuffer NO_ROWS = ByteBuffer.allocate(0);
 
   private final ByteBuffer rows;
+  private final ByteBuffer heldUp;
 
   /**
    * One place of a phone.
@@ -125,7 +127,8 @@ public final class EpochPhones {
     public EpochPhones finish() throws IOException {
       out.flush();
       try (FileChannel channel = FileChannel.open(file, READ)) {
-        return new EpochPhones(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()));
+        return new EpochPhones(
+            channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()), NO_ROWS);
       }
     }
 
@@ -143,8 +146,21 @@ public final class EpochPhones {
     return ~level;
   }
 
-  private EpochPhones(ByteBuffer rows) {
+  private EpochPhones(ByteBuffer rows, ByteBuffer heldUp) {
     this.rows = rows;
+    this.heldUp = heldUp;
+  }
+
+  public EpochPhones withHeldUp(EpochPhones phones) {
+    return new EpochPhones(rows, phones.rows);
+  }
+
+  /**
+   * The other phones that would be in the epoch, had the checker sent their reports on time. The
+   * cluster may miss them, or take them to have switched off.
+   */
+  public EpochPhones heldUp() {
+    return new EpochPhones(/* rows= */ heldUp, /* heldUp= */ NO_ROWS);
   }
 
   public int rows() {

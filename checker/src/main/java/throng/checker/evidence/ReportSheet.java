@@ -19,7 +19,8 @@ import throng.client.Verdict;
  *
  * <pre>
  * 0 longitude, 4 latitude (1e-7 degree) | 8 speed, 9 heading (steps) | 10 state | 11 flags |
- * 12 sent, 16 answered, 20 taken (milliseconds from the tick's start) | 24 the verdict's epoch
+ * 12 sent, 16 answered, 20 taken (milliseconds from the tick's start) | 24 the verdict's epoch |
+ * 28 milliseconds for which the checker's own sending held it up
  * </pre>
  *
  * <p>A speed or heading is the middle of its step, which is never halfway between two vectors of
@@ -38,7 +39,8 @@ public final class ReportSheet {
   private static final int ANSWERED = 16;
   private static final int TAKEN = 20;
   private static final int EPOCH = 24;
-  private static final int ROW_BYTES = 28;
+  private static final int HELD_UP = 28;
+  private static final int ROW_BYTES = 32;
 
   private static final byte POOR = 1;
   private static final byte LOST_UPSTREAM = 2;
@@ -99,6 +101,15 @@ public final class ReportSheet {
     rows.putInt(row + TAKEN, (int) (reading.timeMillis() - startMillis));
     rows.putInt(row + SENT, (int) (now - startMillis));
     rows.put(row + STATE, UNANSWERED);
+  }
+
+  /** Notes when a report that was just sent ought to have been. */
+  public void wasDue(int phone, long millis) {
+    rows.putInt(row(phone) + HELD_UP, (int) (sentMillis(phone) - millis));
+  }
+
+  public long dueMillis(int phone) {
+    return sentMillis(phone) - rows.getInt(row(phone) + HELD_UP);
   }
 
   /** A report with no fix counts nobody, unlike other inaccurate ones. It stands as unavailable. */

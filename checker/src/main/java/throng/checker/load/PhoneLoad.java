@@ -178,6 +178,7 @@ public final class PhoneLoad {
         Reading reading = traffic.reading(phone, tick);
         if (reading != null) {
           sheet.send(phone, reading, clock.now());
+          sheet.wasDue(phone, epochs.startMillis(tick) + (arrivals[next] >> PHONE_BITS));
           if (!runs.offer(tick << PHONE_BITS | index, sheet, phone)) {
             sheet.loseUpstream(phone, epochs.at(sheet.sentMillis(phone)));
           }

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
 /** The times for which a source's phones were out between two of their reports, with no fault. */
 final class Absences {
@@ -79,6 +81,19 @@ final class Absences {
       }
     }
     return lapsed;
+  }
+
+  /**
+   * The mean phones out over so many epochs, of those that came back in some. No phone is out more
+   * than all the time.
+   */
+  double meanOut(LongPredicate backIn, long epochs) {
+    LongSummaryStatistics out =
+        all.stream()
+            .filter(each -> backIn.test(each.back))
+            .mapToLong(each -> each.back - each.from)
+            .summaryStatistics();
+    return Math.min((double) out.getCount(), (double) out.getSum() / (double) epochs);
   }
 
   private boolean isSilent(int phone, long epoch) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Location;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Presence;
@@ -15,6 +16,7 @@ import throng.model.Grid;
 /**
  * The phones that belong in one area and epoch, and how many of them were kept out.
  *
+ * @param heldUp how many more belong there, whose reports the checker itself sent too late
  * @param even whether each tile that the area's phones are in lost the same share as the area
  * @param crossesEdge whether some of its phones, however few, are in a district that was spared
  * @param inside whether all the tiles of the districts that it meets did too. Otherwise it may be
@@ -24,6 +26,7 @@ record AreaPhones(
     BitSet phones,
     long fewestOut,
     long mostOut,
+    long heldUp,
     boolean even,
     boolean crossesEdge,
     boolean inside) {
@@ -85,7 +88,20 @@ record AreaPhones(
             .anyMatch(district -> isSpared(requireNonNull(byDistrict.get(district)), in));
     tiles.keySet().removeIf(tile -> !districts.get(grid.district(tile)));
     return new AreaPhones(
-        phones, fewest, most, even, crossesEdge, even && isEven(tiles.values(), in));
+        phones,
+        fewest,
+        most,
+        heldUpIn(area, rows.heldUp()),
+        even,
+        crossesEdge,
+        even && isEven(tiles.values(), in));
+  }
+
+  private static long heldUpIn(ScanArea area, EpochPhones rows) {
+    return IntStream.range(0, rows.rows())
+        .filter(row -> rows.is(EpochPhones.FIRST, row))
+        .filter(row -> area.locate(rows.longitude(row), rows.latitude(row)) != Location.EXTERIOR)
+        .count();
   }
 
   /** Whether it lost under a tenth of the area's share. */
@@ -117,6 +133,7 @@ record AreaPhones(
   /** How far a coverage is from any that the record allows. */
   double error(double coverage) {
     double lost = 1 - coverage;
-    return Math.max(0, Math.max(leastLoss() - lost, lost - (double) mostOut / count()));
+    double mostLoss = (double) (mostOut + heldUp) / (double) (count() + heldUp);
+    return Math.max(0, Math.max(leastLoss() - lost, lost - mostLoss));
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import throng.checker.evidence.EpochPhones;
@@ -166,14 +167,18 @@ public final class CarryModel {
     EpochPhones phones() {
       List<ReportSheet> sheets = reports.takenBetween(oldest, epochs.endMillis(epoch));
       int end = sheets.stream().mapToInt(sheet -> sheet.lane().endPhone()).max().orElse(0);
-      try (EpochPhones.Writer out = new EpochPhones.Writer(reports.file(epoch + "-phones"))) {
+      try (EpochPhones.Writer out = new EpochPhones.Writer(reports.file(epoch + "-phones"));
+          EpochPhones.Writer heldUp = new EpochPhones.Writer(reports.file(epoch + "-held-up"))) {
         for (int phone = 0; phone < end; phone++) {
           gather(sheets, phone);
           checkOrder();
           positions.clear();
           out.add(phone, locate(), positions);
+          if (positions.isEmpty() && rows.stream().noneMatch(row -> row.takenBy(epoch))) {
+            heldUp.add(phone, keptOut(row -> row.sheet.dueMillis(row.phone)), positions);
+          }
         }
-        return out.finish();
+        return out.finish().withHeldUp(heldUp.finish());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -286,9 +291,14 @@ public final class CarryModel {
 
     /** A phone is missed if its feed had a report in time. */
     private Presence keptOut() {
+      return keptOut(row -> row.sheet.sentMillis(row.phone));
+    }
+
+    private Presence keptOut(ToLongFunction<Row> handedOver) {
       rows.stream()
-          .filter(row -> row.sheet.sentMillis(row.phone) < closeMillis)
-          .filter(row -> !row.taken || row.sheet.sentMillis(row.phone) < epochs.endMillis(epoch))
+          .filter(
+              row ->
+                  handedOver.applyAsLong(row) < (row.taken ? epochs.endMillis(epoch) : closeMillis))
           .limit(1)
           .forEach(this::offer);
       return Presence.KEPT_OUT;

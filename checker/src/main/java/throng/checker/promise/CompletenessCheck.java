@@ -123,6 +123,7 @@ public final class CompletenessCheck {
                       this.phones.lastKey()));
             });
     disturbances = new Disturbances(history, List.copyOf(this.phones.keySet()), behaved, times);
+    sources.values().forEach(source -> source.readAbsences(disturbances::excuses));
     unplaced = new UnplacedPhones(parameters, feeds.values(), this.phones);
   }
 
@@ -319,6 +320,10 @@ public final class CompletenessCheck {
       findings.highest(
           even && !atEdge ? "coverage_error_even_per_10000" : "coverage_error_uneven_per_10000",
           Math.round(error * 10_000));
+      if (even && atEdge && error > ERROR_IF_EVEN) {
+        // The promise allows this. Until cover-134 is fixed it is counted, and fails no run.
+        findings.count("coverages_off_at_an_edge", 1);
+      }
       if (even && error > (atEdge ? ERROR_IF_UNEVEN : ERROR_IF_EVEN)) {
         flaw("coverage is off", epoch, numbers);
       } else if (!even) {

@@ -55,14 +55,14 @@ public final class ReportCheck {
             epoch -> {
               StoredEpoch release = stored.get(epoch.getKey());
               if (release != null && !release.summary().gap()) {
-                check(release, epoch.getValue());
+                check(reports, release, epoch.getValue());
               }
             });
     holdback.finish(findings);
     reports.forEach(this::checkVerdict);
   }
 
-  private void check(StoredEpoch release, EpochPhones phones) {
+  private void check(Reports reports, StoredEpoch release, EpochPhones phones) {
     long epoch = release.summary().epoch();
     Assignment assignment = new Assignment(parameters, epoch, release.blocks(), holdback, findings);
     TilePhones inTiles = new TilePhones();
@@ -86,13 +86,14 @@ public final class ReportCheck {
     tiles.put(epoch, inTiles);
     assignment.check(release.summary().totals().restWeight());
     int sparse = inTiles.fewest.values().intStream().filter(users -> users < k).sum();
-    checkTotal(release, phones, nowhere + sparse);
+    checkTotal(reports, release, phones, nowhere + sparse);
     checkManifest(release);
     findings.count("phones_nowhere", nowhere);
   }
 
   /** The total is of all phones, so that it depends on nobody's position. */
-  private void checkTotal(StoredEpoch release, EpochPhones phones, int sparseOrNowhere) {
+  private void checkTotal(
+      Reports reports, StoredEpoch release, EpochPhones phones, int sparseOrNowhere) {
     long total = weight(release);
     int fewest = phones.count(Presence.SURE);
     int most = fewest + phones.count(Presence.UNKNOWN) + phones.count(Presence.OPTIONAL);
@@ -100,12 +101,13 @@ public final class ReportCheck {
     if (tooFew || total > most) {
       findings.add(
           !tooFew ? Promise.P3 : total >= fewest - sparseOrNowhere ? Promise.P5 : Promise.P1,
-          "epoch %d stores %d phones, and had %d to %d, with %d sparse or nowhere",
+          "epoch %d stores %d phones, and had %d to %d, with %d sparse or nowhere; see %s",
           release.summary().epoch(),
           total,
           fewest,
           most,
-          sparseOrNowhere);
+          sparseOrNowhere,
+          Suspects.write(parameters, reports, release.summary().epoch(), phones));
     }
   }
 

@@ -2,6 +2,7 @@ package throng.checker.promise;
 
 import static throng.checker.evidence.Deliveries.CLOCK_DOUBT_MILLIS;
 
+import com.google.common.collect.ImmutableList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import throng.checker.evidence.Deliveries;
@@ -20,8 +22,8 @@ import throng.model.Source;
 
 /**
  * Says when a source's feeds were given healthy input, so that its areas must be complete, and when
- * they broke a limit that the operator stated. It knows nothing of how the proxies judge. What
- * servers do to a source is in {@link Disturbances}.
+ * they broke a limit that the operator or the manual states. It knows nothing of how the proxies
+ * judge. What servers do to a source is in {@link Disturbances}.
  */
 final class SourceHealth {
   /** These feeds send every 5 ms, so anything longer is a pause. */
@@ -31,6 +33,14 @@ final class SourceHealth {
   static final double MOST_AMISS = 0.01;
 
   private static final double MOST_MISSED = 0.02;
+
+  /** The share of its phones that may be new, or out between two of their reports. */
+  private static final double MOST_NOT_STANDING = 0.05;
+
+  /** Those that are out are a mean over so many minutes of the clock, the present one included. */
+  private static final ImmutableList<Integer> MINUTES = ImmutableList.of(2, 10, 60);
+
+  private static final long MINUTE_MILLIS = 60_000;
 
   private final Epochs epochs;
   private final int carry;
@@ -78,6 +88,45 @@ final class SourceHealth {
     for (long epoch = first; epoch <= last; epoch++) {
       readRows(epoch);
       readPhones(epoch, limits.minPhones());
+    }
+    readNewPhones();
+  }
+
+  /**
+   * Reads for how long its phones were out between two reports.
+   *
+   * @param disturbed the epochs in which the proxies may not know a phone that comes back
+   */
+  void readAbsences(LongPredicate disturbed) {
+    int most = 0;
+    for (long each = first; each <= last; each++) {
+      long epoch = each;
+      most = Math.max(most, phones(epoch).cardinality());
+      for (int minutes : MINUTES) {
+        long minute = epochs.endMillis(epoch) / MINUTE_MILLIS - minutes + 1;
+        long from = Math.max(first, epochs.at(minute * MINUTE_MILLIS - 1));
+        double out =
+            absences.meanOut(
+                back -> back >= from && back <= epoch && !disturbed.test(back), epoch - from + 1);
+        if (limit.surelyOver(out, MOST_NOT_STANDING, out + most) && !disturbed.test(epoch)) {
+          amiss.putIfAbsent(epoch, "carry-too-short");
+        }
+      }
+    }
+  }
+
+  private void readNewPhones() {
+    BitSet known = new BitSet();
+    for (long epoch = first; epoch <= last; epoch++) {
+      BitSet fresh = union(parts, epoch, epoch, rows -> rows.won);
+      BitSet reported = union(parts, epoch, epoch, rows -> rows.reported);
+      known.or(standing.perhapsIn(fresh, epoch - 1));
+      known.or(standing.troubled(epoch - 1));
+      fresh.andNot(known);
+      if (epoch >= first + carry
+          && limit.surelyOver(fresh.cardinality(), MOST_NOT_STANDING, reported.cardinality())) {
+        amiss.putIfAbsent(epoch, "not-standing");
+      }
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Presence;
 import throng.checker.evidence.Reading;
@@ -155,7 +154,6 @@ class CompletenessCheckTest {
 
   /** A fifth of the phones' reports of epochs 5 to 8 are handed over too late to count. */
   @Test
-  @ExpectedToFail("test-27: phones that the checker's own sender keeps out are not missed")
   void aCoverageMayAllowForPhonesThatWereHandedOverLate() {
     send(
         (phone, millis) ->
@@ -165,6 +163,8 @@ class CompletenessCheckTest {
 
     assertThat(findings(Map.of(7L, lost(0.1), 8L, lost(0.2))))
         .noneMatch(finding -> finding.contains("coverage is off"));
+    assertThat(findings(Map.of(7L, lost(0.1), 8L, lost(0.23))))
+        .anyMatch(finding -> finding.contains("coverage is off, in epochs [8 "));
   }
 
   @Test
@@ -263,12 +263,28 @@ class CompletenessCheckTest {
   }
 
   @Test
-  void phonesThatAreBackAfterOneLongSilenceExcuseAFalseOnlyAsTheyCome() {
+  void aCarryThatIsTooShortShowsOnceItsPhonesAreBack() {
     send(
         (phone, millis) ->
             phone % 4 == 0 && millis >= 10_000 && millis < 110_000 ? Fate.OFF : Fate.COUNTED);
 
-    assertExcusedJustIn(11, 11);
+    assertThat(findings(epoch -> epoch >= 11 ? UNKNOWN : null)).isEmpty();
+    assertThat(findings(epoch -> epoch >= 11 && epoch != 13 ? UNKNOWN : null))
+        .singleElement()
+        .asString()
+        .contains("[13 (feed: carry-too-short)]");
+    assertThat(findings(epoch -> epoch >= 10 ? UNKNOWN : null))
+        .singleElement()
+        .asString()
+        .contains("needlessly");
+  }
+
+  @Test
+  void manyNewPhonesAreFalseAsTheyCome() {
+    send((phone, millis) -> phone % 10 == 0 && millis < 80_000 ? Fate.OFF : Fate.COUNTED);
+
+    assertExcusedJustIn(8, 8);
+    assertThat(findings(Map.of())).singleElement().asString().contains("[8 (feed: not-standing)]");
   }
 
   @Test
@@ -397,6 +413,7 @@ class CompletenessCheckTest {
                   : new Reading(
                       at.timeMillis(), at.longitude(), at.latitude(), 0, 0, fate == Fate.POOR),
               sent);
+          sheet.wasDue(phone, millis);
           sheet.answer(phone, verdict(fate), epoch, sent + 11_000);
         }
         if (fate == Fate.LOST_UPSTREAM) {

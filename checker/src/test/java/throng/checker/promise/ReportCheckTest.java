@@ -12,6 +12,7 @@ import static throng.client.Verdict.UNKNOWN;
 import static throng.model.Motions.STILL;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.Set;
@@ -112,6 +113,34 @@ class ReportCheckTest {
     run.send(1, 0, 0, UNAVAILABLE);
 
     assertThat(broken(0, 21)).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void aWrongTotalNamesThePhonesWithTheRarestFateFirst() throws IOException {
+    run.send(20, 0, 0, COUNTED);
+    run.send(1, 0, 0, UNAVAILABLE);
+    broken(0, 21);
+
+    assertThat(Files.readAllLines(run.reports.file("0-suspects.txt")))
+        .startsWith(
+            "1 phones: KEPT_OUT, last a fix of epoch +0 by feed, UNAVAILABLE in +0",
+            "  phone 20: a fix of 5000 by feed, sent at 5000: UNAVAILABLE in 0 at 11000",
+            "20 phones: SURE, last a fix of epoch +0 by feed, COUNTED in +0");
+  }
+
+  /** A feed that had stalled did this (feed-57). */
+  @Test
+  void aReportThatIsCountedAnEpochEarlyMakesTheTotalTooLarge() {
+    run.send(20, 0, 0, COUNTED);
+    run.send(20, run.at(11_000, 0, 0), COUNTED, 0);
+    run.publish(0, 21, Completeness.COMPLETE);
+    Findings findings = new Findings();
+
+    new ReportCheck(run.parameters, findings).check(run.reports, run.phones(findings), run.stored);
+
+    assertThat(findings.examples())
+        .anyMatch(each -> each.contains("stores 21 phones, and had 20 to 20"))
+        .anyMatch(each -> each.contains("phone 20 has a wrong verdict"));
   }
 
   @Test
