@@ -52,4 +52,6 @@ A fix has to evict the remembered phones first, by a rule that every holder appl
 | W4 | Holes under a long carry | A brief hole need not show for a carry. The old rule was not run. |
 | W5 | Bounds and visits | Fixes of 100 to 200 m have no bounds, and a shed phone may resume a visit. The old rules were not run. |
 
+**Its marked test** is `EvidenceTest.butNotTheGroundBesideIt`. An area that shares a tile with newly served ground reads `false`, and the checker waives that. [cover-47](bug-cover-47-new-ground-reads-complete.md) has the cause.
+
 [Others were changed for 0.6.0](review-of-tests-changed-for-0.6.0.md).

@@ -58,5 +58,6 @@ The first fact alone passes every case but `andOneThatOutlastsItsQueue`. No stal
 - **With four feeds, neither build shed at all.** Both were 51 s behind after two minutes, and lost reports; the run was ended there. We infer that four feeds can't keep a queue standing behind a window of 16 MB, since each has only a million rows without a receipt.
   A window and a queue that go by time, and not by bytes, are the thing to try. Until then, such links need `maxReports`.
 - With `-Dseeds=40`, `RandomLeapsTest` fails seeds 29 and 36, with tallies of 4.2 and 3.2 s where it allows 3.5 and 3. The build before gives the same times, so they are core-16's leaps, and not this rule's.
+  Those were the cases' numbers, which start at 1: the seeds are 28 and 35. Each now has a marked test.
 
 **The cost.** A proxy keeps the last second's counts of rows, and logs a line for each shed epoch.

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -122,6 +123,22 @@ class RandomLeapsTest {
     Epoch last = epochs.get(fall - 1);
     assertThat(last.offered() * last.share / Shedding.ALL).as(what).isGreaterThan(BEST / 3.0);
     assertThat(epochs.get(fall + RECOVERY_EPOCHS).share).as(what).isEqualTo(Shedding.ALL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-16: a leap's tally takes 4.2 s, where 3.5 are allowed",
+      withExceptions = AssertionError.class)
+  void soIsALeapFromFewPhonesInAnEpochsLastSecond() {
+    everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(28);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-16: a leap's tally takes 3.2 s, where 3 are allowed",
+      withExceptions = AssertionError.class)
+  void andTheSecondEpochOfATwentyfoldLeap() {
+    everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(35);
   }
 
   /** It has yet to learn from the ledger that the other proxies have these phones. */

@@ -49,7 +49,7 @@ class EvenLossTest {
   private final Random random = new Random(1);
   private final List<Phone> phones = new ArrayList<>();
 
-  private record Phone(long cell, boolean still, boolean asked) {}
+  private record Phone(long cell, boolean still, boolean asked, boolean spared) {}
 
   /** Few of the second tile's phones are left, and most of its phones move. */
   @ParameterizedTest
@@ -103,6 +103,31 @@ class EvenLossTest {
     assertRight(area, 0.1, 500);
   }
 
+  /** It has a town that lost 9%, and 100 of the 9,100 phones of a district that lost none. */
+  @Test
+  @ExpectedToFail(
+      value = "cover-134: an area that just crosses the edge of a loss is off by over 0.02",
+      withExceptions = AssertionError.class)
+  void soIsAnAreaWithAFewPhonesBeyondTheLoss() {
+    Box district = GRID.districtBox(GRID.district(MIDDLE));
+    int width = district.east() - district.west();
+    int y = (district.south() + district.north()) / 2;
+    Box area =
+        new Box(
+            district.west(), district.south(), district.east() + width * 3 / 8, district.north());
+    for (int i = 0; i < 10_000; i++) {
+      add(near(district.west() + width / 2), near(y), area);
+    }
+    for (int i = 0; i < 9100; i++) {
+      int x = near(district.east() + (i < 100 ? width / 8 : 3 * width / 4));
+      phones.add(new Phone(GRID.nearestCell(x, near(y)), true, i < 100, true));
+    }
+    PatchCover cover = new PatchCover(GRID, box -> Scenario.shareOf(box, area));
+
+    assertThat(IntStream.range(0, 100).mapToObj(secret -> error(cover, 0.09, secret)))
+        .noneMatch(error -> error > 0.02);
+  }
+
   /** Returns an area that has the whole crowd, and about half of the second tile's ground. */
   private Box crowdInTwoTiles() {
     Box area = new Box(TILE.west(), TILE.south(), TILE.east() + 900 * METRE, TILE.north());
@@ -119,7 +144,7 @@ class EvenLossTest {
 
   private void add(int x, int y, Box area) {
     boolean asked = x >= area.west() && x < area.east() && y >= area.south() && y < area.north();
-    phones.add(new Phone(GRID.nearestCell(x, y), random.nextInt(3) == 0, asked));
+    phones.add(new Phone(GRID.nearestCell(x, y), random.nextInt(3) == 0, asked, false));
   }
 
   private void assertRight(Box area, double loss, int secrets) {
@@ -139,7 +164,7 @@ class EvenLossTest {
     int asked = 0;
     int left = 0;
     for (Phone phone : phones) {
-      boolean lost = random.nextDouble() < loss;
+      boolean lost = !phone.spared && random.nextDouble() < loss;
       (lost ? missing : counted).add(GRID, phone.cell, phone.still, 1);
       stored += lost ? 0 : 1;
       asked += phone.asked ? 1 : 0;

@@ -2,6 +2,7 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -11,10 +12,12 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
@@ -25,6 +28,9 @@ import throng.proxy.sources.Scenario.Reading;
  * run, and {@code -Dseeds=N} tries more.
  */
 class RandomFeedsTest extends TwoTowns {
+  /** These need no coverage while they are {@link #unsettled} (cover-133), but all else. */
+  private static final ImmutableSet<Long> KNOWN = ImmutableSet.of(11L, 46L, 127L, 177L);
+
   private final List<String> story = new ArrayList<>();
 
   /** When the proxies have restarted, or a stray source serves everywhere. */
@@ -35,6 +41,9 @@ class RandomFeedsTest extends TwoTowns {
 
   /** When the east has failed again before it was complete, so that its loss may have no place. */
   private final RangeSet<Long> relapsed = TreeRangeSet.create();
+
+  /** From lost tables, or a fault soon after a disturbance, until a carry after its end. */
+  private final RangeSet<Long> unsettled = TreeRangeSet.create();
 
   private Random random;
   private boolean library;
@@ -48,6 +57,43 @@ class RandomFeedsTest extends TwoTowns {
   @MethodSource("seeds")
   @Execution(ExecutionMode.CONCURRENT)
   void noShortCountPassesForAWholeOneAndItEndsComplete(long seed) {
+    live(seed, true);
+    if (KNOWN.contains(seed)) {
+      assertTheWestIsComplete();
+      disturbed.addAll(unsettled);
+    }
+    assertAllIsRight();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-133: a fault soon after lost tables has no coverage",
+      withExceptions = AssertionError.class)
+  void aFeedThatIsHeldUpSoonAfterLostTablesHasACoverage() {
+    live(46, true);
+    assertAllIsRight();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-133: a lag soon after old copies has no coverage in its last epoch",
+      withExceptions = AssertionError.class)
+  void soHasOneThatLagsSoonAfterOldCopies() {
+    live(127, true);
+    assertAllIsRight();
+  }
+
+  /** The seeded runs all declare the east's area for this. */
+  @Test
+  @ExpectedToFail(
+      value = "cover-132: after lost tables, a source with no area makes a sound town false",
+      withExceptions = AssertionError.class)
+  void theWestIsCompleteEvenIfTheEastDeclaresNoArea() {
+    live(11, false);
+    assertTheWestIsComplete();
+  }
+
+  private void live(long seed, boolean declared) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     use(ProxyCluster.withDefaults(seed, 3, 10_000, ClockSource.WALL));
     library = random.nextBoolean();
@@ -66,18 +112,26 @@ class RandomFeedsTest extends TwoTowns {
         library, east.periodMillis, east.churn, east.batchMillis, east.polled);
     run(between(10, 90));
     settle();
-    declare("east", east);
+    if (declared) {
+      declare("east", east);
+    }
     for (int left = 1 + random.nextInt(4); left > 0; left--) {
       trouble();
       run(pick(between(10, 60), between(10, 60), between(60, 150)));
     }
     run(80_000);
-
     description = "seed " + seed + ": " + String.join("; ", story);
-    assertThat(now(east)).as(description).matches(Reading::whole);
+  }
+
+  private void assertTheWestIsComplete() {
     assertThat(undisturbed(since(west)))
         .as(description)
         .allMatch(each -> each.said().equals(Coverage.COMPLETE));
+  }
+
+  private void assertAllIsRight() {
+    assertThat(now(east)).as(description).matches(Reading::whole);
+    assertTheWestIsComplete();
     Predicate<Reading> shortByUnknown = each -> each.counted() < 1 - DOUBT && !each.numbered();
     disturbed.addAll(lapsing);
     assertThat(undisturbed(sinceEverywhere())).as(description).noneMatch(shortByUnknown);
@@ -131,9 +185,8 @@ class RandomFeedsTest extends TwoTowns {
     if (kind >= 6) {
       disturbed.add(aftermath);
     }
-    // Lost tables leave a source's loss unknown until it has been sound for a carry.
-    if (kind == 9 || (!wasWhole && disturbed.contains(from))) {
-      disturbed.add(Range.closed(from, epoch() + 5));
+    if (kind == 9 || (!wasWhole && (disturbed.contains(from) || unsettled.contains(from)))) {
+      unsettled.add(Range.closed(from, epoch() + 5));
     }
     if (!wasWhole) {
       relapsed.add(aftermath);
