@@ -20,4 +20,14 @@ An id that is joined from its parts, such as `222-1-10-7`, is now cut into them,
 
 **Cost.** A slot has 32 bytes, not 24. An event whose `tac` is its handset's type, or whose `mcc` is its subscriber's beside a short id, is now `invalid`, and the message names `--column`.
 
+It is slower too. `CellPlanBenchmark` had two million cells, on a busy machine. The first two rows are two runs each, in turn, and the last is one run.
+
+| Nanoseconds for a row by cell | Whole ids | Joined ids |
+|---|---|---|
+| 0.7.0 | 170 to 210 | 212 to 257 |
+| The fix | 195 to 322 | 365 to 574 |
+| With no lookup of "none" for a number, and no search for a part's place | 250 to 265 | 307 to 329 |
+
+A joined id is cut into strings; hashing its parts where they stand was not tried. A plan of whole ids is read in 5.5 s, where it took 3.1 to 4.0.
+
 **Left.** A plan with only joined ids does not match events that give the parts in columns. They are `invalid`.

@@ -1,6 +1,7 @@
 package throng.client.cells;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import throng.client.ids.IdText;
 
 /**
  * Hashes a cell's id, so that its usual spellings are one. An id is a row of groups of letters and
@@ -52,8 +53,11 @@ final class CellIds {
   static int groups(String id) {
     int end = id.endsWith(".0") ? id.length() - 2 : id.length();
     int groups = 0;
+    boolean inGroup = false;
     for (int i = 0; i < end; i++) {
-      groups += isOfGroup(id.charAt(i)) && (i == 0 || !isOfGroup(id.charAt(i - 1))) ? 1 : 0;
+      boolean before = inGroup;
+      inGroup = isOfGroup(id.charAt(i));
+      groups += inGroup && !before ? 1 : 0;
     }
     return groups;
   }
@@ -76,8 +80,14 @@ final class CellIds {
     return pieces;
   }
 
+  /** Whether a part is there. Most begin with a digit, which no word for "none" does. */
+  static boolean isGiven(String part) {
+    return !part.isEmpty()
+        && ((part.charAt(0) >= '0' && part.charAt(0) <= '9') || !IdText.isNoValue(part));
+  }
+
   private static boolean isOfGroup(char c) {
-    return (c >= '0' && c <= '9') || Character.isLetter(c);
+    return (c >= '0' && c <= '9') || (c >= 'A' && Character.isLetter(c));
   }
 
   private static long step(long state, int c) {

@@ -1,9 +1,9 @@
 package throng.client.cells;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import throng.client.ids.IdText;
 import throng.client.input.Cells;
 import throng.client.input.Cells.Site;
 import throng.client.input.Cells.UnknownCellException;
@@ -23,6 +23,10 @@ final class CellIndex {
 
   private final CellTable table;
   private final List<PlanColumn> parts;
+
+  /** By each column's ordinal, its place in a joined id, or -1. */
+  private final int[] places;
+
   private final boolean hasAreas;
   private final boolean hasNetworks;
   private final int mostGroups;
@@ -40,6 +44,7 @@ final class CellIndex {
     this.mostGroups = mostGroups;
     this.countries = countries;
     parts = header.parts;
+    places = Arrays.stream(PlanColumn.values()).mapToInt(parts::indexOf).toArray();
     hasAreas = header.has(PlanColumn.AREA);
     hasNetworks = !parts.isEmpty() || header.has(PlanColumn.RADIO);
   }
@@ -65,7 +70,7 @@ final class CellIndex {
     String id = row.text(ReportField.CELL).strip();
     String plmn = row.text(ReportField.PLMN).strip();
     boolean hasPlmn = Network.isPlmn(plmn);
-    if (hasPlmn && IdText.isNoValue(id) && isAbroad(plmn, row)) {
+    if (hasPlmn && !CellIds.isGiven(id) && isAbroad(plmn, row)) {
       return null;
     }
     if (!hasNetworks) {
@@ -92,18 +97,19 @@ final class CellIndex {
         id = groups[parts.size()];
         area = part(groups, PlanColumn.AREA);
         network =
-            parts.contains(PlanColumn.PLMN) && Network.isPlmn(groups[0])
+            Network.isPlmn(part(groups, PlanColumn.PLMN))
                 ? Network.ofPlmn(groups[0], radio)
                 : Network.of(part(groups, PlanColumn.MCC), part(groups, PlanColumn.NET), radio);
       }
     }
-    return hasAreas && !IdText.isNoValue(area)
+    return hasAreas && CellIds.isGiven(area)
         ? new Name(id, area, network, CellIds.key(CellIds.add(CellIds.START, area), id))
         : new Name(id, "", network, CellIds.key(id));
   }
 
+  @SuppressWarnings("EnumOrdinal")
   private String part(String[] groups, PlanColumn column) {
-    int at = parts.indexOf(column);
+    int at = places[column.ordinal()];
     return at < 0 ? "" : groups[at];
   }
 

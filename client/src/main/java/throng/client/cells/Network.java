@@ -3,7 +3,6 @@ package throng.client.cells;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.util.List;
-import throng.client.ids.IdText;
 
 /**
  * A cell's country, operator and radio, packed in one number. Each takes 16 bits, which are 0 if it
@@ -57,7 +56,7 @@ final class Network {
   }
 
   private static int code(String text) {
-    if (IdText.isNoValue(text)) {
+    if (!CellIds.isGiven(text)) {
       return 0;
     }
     int end = text.endsWith(".0") ? text.length() - 2 : text.length();
