@@ -12,5 +12,6 @@ About 20 s later the third site's only proxy ran out of direct memory. The ledge
 **Tests.** `FullProxiesIT`, in which that proxy exits on 0.7.0. `OutOfRoomTest.aSitesOnlyProxyTakesOverWhatFitsAndTheRestOnceItHasShed` and `EpochScannerTest.sheddingTakesNoUndoLog` were written after the fix.
 
 **On real processes.** The tester's script took 49% of the phones from the second epoch after the loss, and every epoch was countable within 2.1 s. The survivor's account peaked at about 550 MB of 820.
+No proxy exited either with seven of 512 MB in sites of three, three and one, which took 37%, or with five of 256 MB and the default carry, which took 49%. Each is one run.
 
 **Cost.** While a table does not fit, its shard has one copy. `status` says that it is copied "once its memory has room".

@@ -10,6 +10,6 @@
 
 **Tests.** `FullProxiesIT` fails on 0.7.0, though at its lost site already. Written after the fix: `OutOfRoomTest`, and `SameBytesTest`, which now stops scans at random steps for want of room, and holds the next scan to the same bytes.
 
-**On real processes.** No proxy exited in the tester's script, and every epoch was countable within 3.9 s.
+**On real processes.** No proxy exited in the tester's script, and every epoch was countable within 3.9 s. Nor did one with heaps of 512 MB at 60% of the limit. Each is one run.
 
 **Cost.** An epoch whose tally does not fit sheds more than it must.
