@@ -22,6 +22,7 @@ import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Placement;
 import throng.model.Role;
@@ -393,6 +394,31 @@ class FaultTest {
     assertThat(named.get("closed").booleanValue()).isTrue();
     assertThat(cluster.count(NEWEST).json().get("from").asText())
         .isEqualTo(GatewayCluster.time(START));
+  }
+
+  @Test
+  void aLongGraceAndShortEpochsLeaveTimeForAFailover() {
+    Parameters usual = Parameters.defaults(GatewayCluster.BOUNDS, ClockSource.WALL);
+    GatewayCluster cluster =
+        new GatewayCluster(
+            7,
+            new Parameters(
+                usual.bounds(),
+                usual.k(),
+                usual.minCell(),
+                usual.maxCell(),
+                usual.speeds(),
+                1000,
+                60_000,
+                usual.retentionMillis(),
+                usual.clock()));
+    long end = cluster.world.nowMillis() / 1000 - 70;
+    cluster.publisher.publish(end - 6, end);
+    cluster.world.runFor(100);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+    cluster.world.runFor(10_000);
+    assertUnavailable(cluster.count(NEWEST));
   }
 
   @Test

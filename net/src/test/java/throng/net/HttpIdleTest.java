@@ -7,16 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Role;
 import throng.net.http.Admission;
 import throng.net.http.HttpServer;
@@ -49,6 +55,48 @@ class HttpIdleTest extends AbstractNetTest {
 
     pass(2);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("api-29: a download that takes over two minutes is cut off")
+  void norWhileItsClientReadsALargeAnswerSlowly() throws IOException {
+    Routes routes = new Routes();
+    routes.on(
+        "GET", "/", request -> completedFuture(Response.of(200, "text/plain", new byte[1 << 20])));
+    Credentials credentials = fixture.endpoint("g1", Role.GATEWAY).credentials();
+    SlowLink link = new SlowLink();
+    channel.freezeTime();
+    new HttpServer(routes, Tls.forHttp(credentials), true, credentials, 1 << 26).accept(channel);
+    channel.pipeline().addFirst(link);
+    channel.writeInbound(Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8));
+
+    for (int minute = 0; minute < 4; minute++) {
+      link.take(200_000);
+      pass(1);
+    }
+
+    assertThat(channel.isOpen()).isTrue();
+  }
+
+  /** A write ends only once all its bytes are taken. */
+  private static final class SlowLink extends ChannelOutboundHandlerAdapter {
+    private final NavigableMap<Long, ChannelPromise> byEnd = new TreeMap<>();
+    private long written;
+    private long taken;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      written += ((ByteBuf) message).readableBytes();
+      ((ByteBuf) message).release();
+      byEnd.put(written, promise);
+    }
+
+    void take(int bytes) {
+      taken += bytes;
+      while (!byEnd.isEmpty() && byEnd.firstKey() <= taken) {
+        byEnd.pollFirstEntry().getValue().trySuccess();
+      }
+    }
   }
 
   @Test

@@ -96,8 +96,17 @@ public final class GapAdmin {
 
   /** Tells every storage server that a restore which was stopped will not go on. */
   public void endRestore() throws IOException {
+    List<String> untold = new ArrayList<>();
     for (Node server : admin.catalog().nodes(Role.STORAGE)) {
-      admin.call(server, BackupProtocol.END, Empty.VALUE);
+      try {
+        admin.call(server, BackupProtocol.END, Empty.VALUE);
+      } catch (IOException e) {
+        untold.add(server.name() + " was not told: " + e.getMessage());
+      }
+    }
+    if (!untold.isEmpty()) {
+      untold.add("every other server was; run this again once these are back");
+      throw new IOException(String.join("\n", untold));
     }
   }
 

@@ -10,6 +10,7 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,6 +66,7 @@ abstract class StubbedCluster {
   /** All of the history that storage has, if any. */
   volatile Manifest onlyManifest;
 
+  final List<String> restoresEnded = new CopyOnWriteArrayList<>();
   final AtomicInteger timesLeaderWasAsked = new AtomicInteger();
 
   @BeforeEach
@@ -135,6 +137,14 @@ abstract class StubbedCluster {
                   .answer(
                       BackupProtocol.HOLDING,
                       any -> new BackupProtocol.Holding(false, true, List.of()));
+              context
+                  .router()
+                  .answer(
+                      BackupProtocol.END,
+                      none -> {
+                        restoresEnded.add(name);
+                        return none;
+                      });
               context.router().answer(BackupProtocol.HEAD, this::restore);
               context.router().answer(BackupProtocol.TIP, request -> tipOf(shown.get()));
               context

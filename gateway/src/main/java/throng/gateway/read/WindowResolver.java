@@ -18,6 +18,10 @@ import throng.protocol.PublishProtocol;
 /** Turns the times of a question into epochs, and refuses those that can't be answered now. */
 public final class WindowResolver {
   private static final long DEFAULT_STALENESS_MILLIS = 60_000;
+
+  /** An epoch may take so long after its close, with a failover. */
+  private static final long SEALING_MILLIS = 15_000;
+
   private static final long CATCH_UP_MILLIS = 2000;
   private static final long RENEWAL_MILLIS = 250;
 
@@ -45,10 +49,11 @@ public final class WindowResolver {
     epochs = parameters.epochs();
   }
 
-  /** A minute, or longer where a healthy cluster takes longer to publish two epochs. */
+  /** A minute, or longer where the next epoch is due later than that. */
   private long defaultStalenessMillis() {
+    long sealing = Math.max(parameters.epochMillis(), SEALING_MILLIS);
     return Math.max(
-        DEFAULT_STALENESS_MILLIS, 2 * parameters.epochMillis() + parameters.graceMillis());
+        DEFAULT_STALENESS_MILLIS, parameters.epochMillis() + parameters.graceMillis() + sealing);
   }
 
   /**

@@ -1,0 +1,11 @@
+# core-84: a site's return, or a restart, sheds a load that fits
+
+**Found** by a tester, which is a model, on nine proxies with 0.7.0, once each.
+
+- With 168 million phones, a lost site cost 5.0 s and 25% of the phones. Its return cost 7.0, 6.8 and 5.5 s, and 40%. A minute later 8% were still shed, and tables were copied for almost three minutes.
+- After a power cut of every machine, with 120 million phones, five epochs stored 11 to 15%. The log blamed memory, at a tenth of that limit.
+- Ten minutes of cell events, sent at once to cold proxies, were 68 to 78% shed ([the run](scripts-of-known-bugs-on-0.7.0.md)). In a leap's first three epochs, estimates read 13 to 24% low ([the study](shedding-a-leap.md)).
+
+**Likely causes.** Tables move back at full speed, beside the reports, and a new phone costs seven known ones. [core-16](bug-core-16-four-failures-not-shown-again.md) has the same family on one machine.
+
+**Open.** No test shows these, and they were not run again on separate machines.
