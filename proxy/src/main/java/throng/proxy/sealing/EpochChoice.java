@@ -88,6 +88,11 @@ final class EpochChoice {
     return scanned().filter(TallyPlan::awaitsTable).isPresent();
   }
 
+  /** Whether such a table's rebuild needs nothing from a silent proxy. */
+  boolean awaitsTableAtHand() {
+    return scanned().filter(TallyPlan::awaitsTableAtHand).isPresent();
+  }
+
   /** Whether sealing now would leave a table in one site, though its old holder has not failed. */
   boolean awaitsSecondTable() {
     return !awaitedSecondTables().isEmpty();

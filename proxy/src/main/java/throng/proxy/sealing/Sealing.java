@@ -158,7 +158,7 @@ final class Sealing {
   }
 
   private boolean mayGoOn(EpochChoice choice) {
-    if (choice.awaitsSecondTable()) {
+    if (choice.awaitsSecondTable() || choice.awaitsTableAtHand()) {
       return false;
     }
     return lastCall(choice)
