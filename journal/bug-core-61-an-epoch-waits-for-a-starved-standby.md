@@ -37,7 +37,7 @@ The wait stays, since P1 rests on it. It no longer depends on the starved proxie
 
 ## What is left
 
-- The wait lasts as long as a sound proxy's copy: 2 to 3 s at 200 million phones, by estimate. So that epoch can still be a little late.
+- The wait lasts as long as a sound proxy's copy: 2 to 3 s at 200 million phones, by estimate. So that epoch can still be a little late. At 120 million it was far more, because [tables were copied one at a time](bug-core-81-tables-were-copied-one-at-a-time.md).
 - Three proxies have no third to ask, and nobody is asked while two sites are 30 s behind.
 - These are all beyond the fault budget, as are two things that the test showed on the way:
   - With a link of 3 kB/s between two proxies, and a third dead, a tally can wait 20 s for its parcels. That is [core-1's cost](bug-core-1-a-thin-link-stops-counting.md#costs).

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import throng.net.loop.Loop;
 import throng.net.loop.WatchedFuture;
@@ -146,6 +147,10 @@ final class SimLoop implements Loop {
 
   void slowWork(int times) {
     workSlowdown = times;
+  }
+
+  void delayWork(ToLongFunction<Object> millis) {
+    core = (result, done) -> after(millis.applyAsLong(result) * MICROS_PER_MILLI, done);
   }
 
   void workOn(SimCore shared) {

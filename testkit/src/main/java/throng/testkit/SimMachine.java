@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.model.Node;
 import throng.net.Settings;
@@ -147,6 +148,11 @@ public final class SimMachine<S extends Service> {
   /** Makes the work that this process offloads also wait for its time on a core. */
   public void workOn(SimCore core) {
     running().process.loop().workOn(core);
+  }
+
+  /** Makes each piece of offloaded work wait for some time, going by its result, on no core. */
+  public void delayWork(ToLongFunction<Object> millis) {
+    running().process.loop().delayWork(millis);
   }
 
   /** Does nothing unless the process is paused. */

@@ -33,8 +33,8 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
 /**
  * Gets the phone tables that this proxy should have and lacks, and serves its own. It should have a
  * shard's if the last decision names it, if feeds send that shard to it, or if a sealer asks. It
- * copies them one at a time, in a race with a {@link TableRebuild} where there can be one, and only
- * while they fit.
+ * copies them in a race with a {@link TableRebuild} where there can be one, and only while they
+ * fit. Those that the next epoch waits for go side by side, and the others one at a time.
  */
 final class TableFetcher {
   static final long RETRY_MILLIS = 250;
@@ -43,6 +43,9 @@ final class TableFetcher {
   private static final long HEAD_START_MILLIS = 1000;
 
   private static final int COPIES = 2;
+
+  /** A copy mostly waits for its next part, so it takes about so many to fill the links. */
+  private static final int MOST_AT_ONCE = 8;
 
   private final String self;
   private final Loop loop;
@@ -58,12 +61,15 @@ final class TableFetcher {
   /** The shards whose tables of the last decision a sealer has asked it to copy. */
   private final Set<Integer> asked = new HashSet<>();
 
+  /** The shards that are being copied, or wait for their next try. */
+  private final Set<Integer> fetching = new HashSet<>();
+
+  private final Map<Integer, CatchUp> catchUps = new TreeMap<>();
+
   private @Nullable Decision before;
   private @Nullable Decision decision;
   private long decidedAt;
   private @Nullable TableRebuild rebuild;
-  private @Nullable CatchUp catchUp;
-  private boolean fetching;
   private boolean lackedRoom;
   private int turn;
 
@@ -88,9 +94,7 @@ final class TableFetcher {
    * decision started from is kept, since its standby may need it.
    */
   void follow(Decision newest, @Nullable HeldEpoch reports) {
-    if (catchUp != null) {
-      catchUp.follow(newest, reports);
-    }
+    catchUps.values().forEach(catchUp -> catchUp.follow(newest, reports));
     asked.clear();
     before = decision;
     decision = newest;
@@ -185,33 +189,55 @@ final class TableFetcher {
   void poll() {
     loans.endIdle();
     Decision newest = decision;
-    Set<Integer> later =
-        loop.elapsedMillis() - decidedAt < HEAD_START_MILLIS ? rebuilding() : Set.of();
-    for (int tried = 0; tried < Shards.COUNT && !fetching && newest != null; tried++) {
-      int shard = turn++ & (Shards.COUNT - 1);
-      if (lacks(shard) && !later.contains(shard)) {
+    if (newest == null) {
+      return;
+    }
+    Set<Integer> rebuilt = rebuilding();
+    Set<Integer> later = loop.elapsedMillis() - decidedAt < HEAD_START_MILLIS ? rebuilt : Set.of();
+    fetchInTurn(
+        newest,
+        shard -> (rebuilt.contains(shard) || asked.contains(shard)) && !later.contains(shard),
+        MOST_AT_ONCE);
+    fetchInTurn(newest, shard -> !later.contains(shard), 1);
+  }
+
+  /** Starts on some shards' tables, until so many are on their way. */
+  private void fetchInTurn(Decision newest, IntPredicate some, int most) {
+    int first = turn;
+    for (int tried = 0; tried < Shards.COUNT && fetching.size() < most; tried++) {
+      int shard = (first + tried) % Shards.COUNT;
+      if (some.test(shard) && lacks(shard) && !fetching.contains(shard) && anotherFits()) {
+        turn = shard + 1;
         fetch(newest, shard);
       }
     }
+  }
+
+  /** Copies that each fit alone must not leave each other too little to end. */
+  private boolean anotherFits() {
+    MemoryAccount account = copier.pool().account();
+    long bytes = (fetching.size() + 1) * tables.meanBytes(account);
+    return fetching.isEmpty()
+        || (account.fitsTables(bytes) && account.fits(Claim.TAKEOVER, 2 * bytes));
   }
 
   private void fetch(Decision newest, int shard) {
     TableRequest request =
         new TableRequest(newest.epoch(), shard, newest.shards().get(shard).table(), 0);
     CatchUp since = new CatchUp(request, copier.pool());
-    fetching = true;
-    catchUp = since;
+    fetching.add(shard);
+    catchUps.put(shard, since);
     loop.when(
         copier
             .copy(request, sources(newest, shard), () -> since.isPossible() && lacks(shard))
             .thenCompose(copy -> settle(request, copy, since))
             .whenComplete(
                 (settled, failure) -> {
-                  catchUp = null;
+                  catchUps.remove(shard);
                   since.close();
                 }),
-        settled -> resume(settled ? 0 : RETRY_MILLIS),
-        failure -> resume(RETRY_MILLIS));
+        settled -> resume(shard, settled ? 0 : RETRY_MILLIS),
+        failure -> resume(shard, RETRY_MILLIS));
   }
 
   /** The other proxies, those that a decision names first. */
@@ -237,11 +263,11 @@ final class TableFetcher {
         .thenApply(done -> true);
   }
 
-  private void resume(long delayMillis) {
+  private void resume(int shard, long delayMillis) {
     loop.schedule(
         delayMillis,
         () -> {
-          fetching = false;
+          fetching.remove(shard);
           poll();
         });
   }
