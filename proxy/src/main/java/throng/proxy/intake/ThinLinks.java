@@ -1,14 +1,18 @@
 package throng.proxy.intake;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import throng.client.wire.Sites;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.net.loop.Loop;
@@ -43,20 +47,28 @@ final class ThinLinks {
   private static final int FAILURES = 3;
 
   /**
-   * A link must carry so many times all of this proxy's copies. The loss of one proxy in three
-   * overloads it under four times.
+   * The only link that a fault leaves must carry so many times all of this proxy's copies. The loss
+   * of one proxy in three overloads it under four times.
    */
   private static final int NEEDED_TIMES = 5;
 
-  /** A call that is quicker than this and so many round trips may only have been ramping up. */
-  private static final long NOISE_MILLIS = 10;
+  /**
+   * A call that is quicker than this and so many round trips may only have waited for busy loops,
+   * or been ramping up.
+   */
+  private static final long NOISE_MILLIS = 100;
 
   private static final int NOISE_ROUND_TRIPS = 5;
+
+  /** Padding starts at what a sound link carries in this time, lest it block one that is thin. */
+  private static final long FIRST_PADDING_MILLIS = 10;
+
   private static final int MAX_PADDING_BYTES = 32 << 20;
 
   /** When all are slow the cause is load, and no link is to blame. */
   private static final int TIMES_SLOWER = 3;
 
+  private final String self;
   private final Loop loop;
   private final PeerClient peers;
 
@@ -79,12 +91,14 @@ final class ThinLinks {
     /** In bytes a millisecond. */
     final Queue<Double> rates = EvictingQueue.create(SAMPLES);
 
+    double neededRate;
     Sample largest = Sample.NONE;
     int underWay;
     int provenFor = SAMPLES;
     int failures;
     int restsFor;
     long paddingBytes;
+    boolean wantsPadding;
     boolean padding;
 
     double bestRate() {
@@ -102,7 +116,7 @@ final class ThinLinks {
       return provenFor > 0 || failures >= FAILURES || (restsFor > SAMPLES && !padding);
     }
 
-    void judge(double neededRate) {
+    void judge() {
       long empty = Collections.min(emptyMillis);
       long millis = Math.max(0, largest.millis - empty);
       // The clock may have cut a millisecond off.
@@ -113,7 +127,9 @@ final class ThinLinks {
         failures = 0;
         paddingBytes = 0;
       } else if (millis >= NOISE_MILLIS + NOISE_ROUND_TRIPS * empty) {
-        restsFor = ++failures < FAILURES ? 1 : SAMPLES;
+        // The stalls of a whole minute must not add up to a verdict as padding's proof runs out.
+        failures += provenFor <= SAMPLES ? 1 : 0;
+        restsFor = failures < FAILURES ? 1 : SAMPLES;
         paddingBytes = Math.max(paddingBytes, largest.bytes);
       } else {
         paddingBytes = Math.max(paddingBytes, 2 * largest.bytes);
@@ -125,6 +141,7 @@ final class ThinLinks {
   ThinLinks(NodeContext context, PeerClient peers, BooleanSupplier quiet) {
     this.quiet = quiet;
     this.peers = peers;
+    self = context.self().name();
     loop = context.loop();
     if (context.settings().parameters().clock() == ClockSource.WALL) {
       loop.repeat(SAMPLE_MILLIS, this::tick);
@@ -188,36 +205,79 @@ final class ThinLinks {
             * sentBytes.stream().mapToDouble(Long::doubleValue).sum()
             / (SAMPLES * SAMPLE_MILLIS);
     links.keySet().retainAll(neededRate == 0 ? Set.of() : peers.apart());
-    links.forEach((holder, link) -> tick(holder, link, neededRate));
+    links.forEach((holder, link) -> tick(holder, link, neededRate * shareOf(holder)));
+    padNext();
     if (!measured.isDone()
         && (--measuringFor == 0 || links.values().stream().allMatch(Link::isJudged))) {
       measured.complete(Empty.VALUE);
     }
   }
 
+  /**
+   * The part of the needed rate that falls to one holder, after the loss of any other site. The
+   * rest that are left count by half, since tables and parcels must be fetched from whoever has
+   * them.
+   */
+  private double shareOf(Node holder) {
+    List<String> holders = Lists.transform(peers.apart(), Node::name);
+    Sites sites = peers.shards().sites();
+    long mostLost =
+        holders.stream()
+            .filter(lost -> sites.apart(lost, holder.name()))
+            .mapToLong(lost -> holders.stream().filter(each -> !sites.apart(lost, each)).count())
+            .max()
+            .orElse(1);
+    return 1 / (1 + Math.max(0, holders.size() - mostLost - 1) / 2.0);
+  }
+
   private void tick(Node holder, Link link, double neededRate) {
+    link.neededRate = neededRate;
     link.emptyMillis.add(peers.links().probeMillis(holder));
     link.provenFor = Math.max(0, link.provenFor - 1);
     link.restsFor = Math.max(0, link.restsFor - 1);
     if (link.largest.bytes > 0) {
-      link.judge(neededRate);
+      link.judge();
     }
     link.largest = Sample.NONE;
-    if (link.provenFor == 0 && link.restsFor == 0 && !link.padding && quiet.getAsBoolean()) {
-      int bytes =
-          (int)
-              Math.min(
-                  MAX_PADDING_BYTES,
-                  Math.max(link.paddingBytes, (long) (neededRate * NOISE_MILLIS)));
-      link.padding = true;
-      link.restsFor = bytes == MAX_PADDING_BYTES ? PADDED_SAMPLES : 0;
-      time(
-          link,
-          bytes,
-          true,
-          peers
-              .call(holder, ProxyProtocol.PAD, new Padding(new byte[bytes]))
-              .whenComplete((answer, failure) -> link.padding = false));
+    link.wantsPadding = link.provenFor == 0 && link.restsFor == 0 && !link.padding;
+  }
+
+  /**
+   * Links share their machines' ports, and a check has them all measured at once. So paddings go
+   * one after another, and each proxy has its own order. While a proxy is down, its work needs the
+   * links, and {@code status} fails anyway.
+   */
+  private void padNext() {
+    if (links.values().stream().anyMatch(link -> link.padding)
+        || !quiet.getAsBoolean()
+        || !peers.others().stream().allMatch(peers::up)) {
+      return;
     }
+    List<Node> order = new ArrayList<>(peers.all());
+    Collections.rotate(order, -Lists.transform(order, Node::name).indexOf(self));
+    for (Node holder : order) {
+      Link link = links.get(holder);
+      if (link != null && link.wantsPadding) {
+        pad(holder, link);
+        return;
+      }
+    }
+  }
+
+  private void pad(Node holder, Link link) {
+    long least = (long) (link.neededRate * FIRST_PADDING_MILLIS);
+    int bytes = (int) Math.min(MAX_PADDING_BYTES, Math.max(link.paddingBytes, least));
+    link.wantsPadding = false;
+    link.padding = true;
+    link.restsFor = bytes == MAX_PADDING_BYTES ? PADDED_SAMPLES : 0;
+    CompletableFuture<Empty> call =
+        peers.call(holder, ProxyProtocol.PAD, new Padding(new byte[bytes]));
+    time(link, bytes, true, call);
+    loop.when(call, answer -> padded(link), failure -> padded(link));
+  }
+
+  private void padded(Link link) {
+    link.padding = false;
+    padNext();
   }
 }
