@@ -156,3 +156,44 @@ In one run of the tester's case on three cores, the slot's last epoch then took 
 
 **Nothing is drawn ahead.** By those figures, 100,000 *busy* places take 3 s of CPU, or 12 s with the first compiler alone, over all cores and, from 200,000 phones, all proxies. That was not run on a cluster.
 The noise could be drawn through the slot, for the places that were busy at its last end, in about 6 MB. That would help a single machine of a few cores.
+
+## core-16a: a leap on thin links with few feeds
+
+**Fixed in virtual time.** A model's [run on separate machines](stalls-and-thin-links.md#what-is-left) found it: four feeds on links of 60 Mbit/s were never shed, fell 51 s behind, and lost reports.
+
+**The lost reports had not been acknowledged.** That run kept no verdicts, so this is from `ThinLinkLeapTest`, which has the real feeds and proxies. Before the fix, millions of reports were answered `late` or `unavailable`, and others were counted after up to 110 s.
+Every epoch stored at least as many phones as there were `counted` verdicts that named it. So P1 held, and *available* did not.
+
+**Cause.** A feed has four batches on their way to a proxy, 3.2 MB in all. Four feeds never filled a window of 16 MB, so no batch waited in a proxy, and the queue stayed in the links and the feeds.
+
+**The fix.**
+
+- The window goes by time. While most holders have a copy that is older than 100 ms and two round trips (`LinkQueues`), each batch that ends takes its room away, down to 1 MB. Otherwise it adds as much. No rate is estimated.
+- The shedder is told for how long a queue has *stood*, in the window or on the links. It was told how long the first batch had waited, which so few batches keep under 300 ms however far behind their feeds are.
+- A queue that stands for 8 s is believed outside a leap too. A load that *grew* past its links was never shed either: in `FullLinksTest.soIsALoadThatGrowsPastThem` it fell over a minute behind, and is now under a second behind at each epoch's end.
+
+| Feeds, at a fifth of that run's load and links | Before | Now: the slowest verdict of the leap's first four epochs |
+|---|---|---|
+| 1 | Nothing shed; from the third epoch on, all `late` | 11.4 s |
+| 2 | Not run | 15.5 s |
+| 4 | Nothing shed; 111 s, and up to 57% of an epoch refused | 13.7 s |
+| 12 | Not run | 11.4 s |
+
+At the full load one feed took 11.2 s. Work takes no time in these runs.
+
+**What failed.**
+
+- **The window alone.** With one feed at the full load, the window's queue emptied several times a second while the links were always full, and nothing was shed. So a queue on the links counts too, and gaps of 200 ms don't end it.
+- **Remembering no capacity.** `LinkPace` was cut down to "take 40% of what comes through a standing queue, and a quarter more after each calm epoch", with no judging of stalls. That deletes about 130 lines. It failed 25 of `FullLinksTest`'s 31 cases: a stall cuts the share so far that a quarter an epoch does not restore it within a minute.
+  On thin links it filled them again every six epochs. In 16 epochs with twelve feeds it took 0.7 to 2.5 million phones and up to 16.4 s, where `LinkPace` took 0.7 to 1.5 million and 11.6 s. With four feeds it had four epochs over 15 s, for two. It did not cure the slow spell in a leap either. So `LinkPace` stays.
+- **Going by each batch's whole time** was only reasoned out. A batch waits for its slowest holder, so one thin link would shrink every proxy's window until no copy was late enough to go round it.
+
+**Cost.** Hosts so starved that over 1 MB of copies take 100 ms for most of a second now count as full links, in a leap or while shedding. That was not measured on real processes.
+
+**What is left (core-16e).** A later epoch's verdicts can still take up to 16.5 s. In the one case that was traced, resting standbys fetched their journals over the same full links for five seconds. `andItsFirstEpochsAreAlwaysInTime` is marked.
+
+## core-16b: a first epoch that is shed though it fits
+
+**Partly fixed.** `NewPhones` ignored the floor of 100,000 reports that every other limit has, so a slow first scan cut even 80,000. It now has it (`FirstEpochTest`). The run that found this was not repeated.
+
+**What failed.** Giving `overruns` the tally's 2 s as well. `RandomLeapsTest` then failed 5 seeds of 40, for 2. `soIsOneThatTheTallyWouldFinishInTime` is marked.

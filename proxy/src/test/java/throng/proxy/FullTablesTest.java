@@ -28,7 +28,8 @@ class FullTablesTest {
   @Test
   void tablesThatFillTheMemoryLeaveRoomForReports() {
     LoadShedder shedder =
-        new LoadShedder(new Epochs(10_000), new Capacity(40 << 20, Long.MAX_VALUE), true, () -> 0);
+        new LoadShedder(
+            new Epochs(10_000), 1000, new Capacity(40 << 20, Long.MAX_VALUE), true, () -> 0);
     assertThat(shedder.roomForRows(40 << 20)).isGreaterThan(2 * shedder.limit() * Rows.BYTES);
   }
 

@@ -71,7 +71,7 @@ class LargeTableCopyTest {
   @Test
   void oneShardMayTakeAllTheRoomForVisitors() {
     LoadShedder shedder =
-        new LoadShedder(new Epochs(10_000), new Capacity(16L << 30, 1), true, () -> 0);
+        new LoadShedder(new Epochs(10_000), 1000, new Capacity(16L << 30, 1), true, () -> 0);
     assertThat(shedder.hasRoomForVisitors(new long[] {5L << 30})).isTrue();
     assertThat(shedder.hasRoomForVisitors(new long[] {5L << 30, 1})).isFalse();
   }

@@ -114,7 +114,8 @@ public final class ProxyCluster {
   /** Three plain proxies with 10 s epochs, whose upgrade from a version is not finished. */
   public static ProxyCluster ofVersion(int version, ClockSource clock) {
     Parameters parameters = small(10_000, clock).withCarry(0).withHoldback(0);
-    return new ProxyCluster(1, "   ", parameters, 1 << 24, Long.MAX_VALUE, Long.MAX_VALUE, version);
+    return new ProxyCluster(
+        1, "   ", parameters, 1 << 24, Long.MAX_VALUE, Long.MAX_VALUE, UNPROVED_REPORTS, version);
   }
 
   /** With the default carry, and a holdback in proportion to the small k. */
@@ -227,6 +228,44 @@ public final class ProxyCluster {
         1 << 26,
         Long.MAX_VALUE,
         1,
+        UNPROVED_REPORTS,
+        Build.newestVersion());
+  }
+
+  /** The same, on three proxies with another grace, and a limit that their operator has set. */
+  static ProxyCluster limitedByCores(long epochMillis, long graceMillis, long maxReports) {
+    Parameters parameters =
+        new Parameters(
+            BOUNDS,
+            K,
+            100,
+            400,
+            List.of(1.4),
+            epochMillis,
+            graceMillis,
+            3_600_000,
+            ClockSource.WALL);
+    return new ProxyCluster(
+        1,
+        "   ",
+        parameters.withHoldback(0.05),
+        1 << 26,
+        maxReports,
+        1,
+        maxReports,
+        Build.newestVersion());
+  }
+
+  /** As {@link #inRacks}, with proxies whose links are their only limit. */
+  static ProxyCluster limitedByLinks(long seed, String racks) {
+    return new ProxyCluster(
+        seed,
+        racks,
+        small(10_000, ClockSource.WALL).withHoldback(0.05),
+        1L << 32,
+        Long.MAX_VALUE,
+        100_000,
+        100_000_000,
         Build.newestVersion());
   }
 
@@ -236,7 +275,15 @@ public final class ProxyCluster {
 
   private ProxyCluster(
       long seed, String racks, Parameters parameters, long maxHeldBytes, long maxReports) {
-    this(seed, racks, parameters, maxHeldBytes, maxReports, Long.MAX_VALUE, Build.newestVersion());
+    this(
+        seed,
+        racks,
+        parameters,
+        maxHeldBytes,
+        maxReports,
+        Long.MAX_VALUE,
+        UNPROVED_REPORTS,
+        Build.newestVersion());
   }
 
   private ProxyCluster(
@@ -246,6 +293,7 @@ public final class ProxyCluster {
       long maxHeldBytes,
       long maxReports,
       long fewReports,
+      long unprovedReports,
       int version) {
     int proxyCount = racks.length();
     rests = (seed >= RESTING && seed < 2 * RESTING) || Boolean.getBoolean("resting");
@@ -278,7 +326,7 @@ public final class ProxyCluster {
                             2 * maxHeldBytes,
                             maxReports,
                             fewReports,
-                            UNPROVED_REPORTS,
+                            unprovedReports,
                             rests ? 0 : fewReports),
                         notesOf(context.data()),
                         replica -> ledger.join(node.name(), replica))));

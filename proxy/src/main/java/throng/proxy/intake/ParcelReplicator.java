@@ -46,6 +46,7 @@ final class ParcelReplicator {
   private final PeerClient peers;
   private final ThinLinks thinLinks;
   private final CopyWindow window;
+  private final LinkQueues queues;
 
   /** The holder of each copy that is late. */
   private final Multiset<Node> overdue = HashMultiset.create();
@@ -62,15 +63,17 @@ final class ParcelReplicator {
       PeerClient peers,
       IntFunction<List<String>> tableHolders,
       CopyWindow window,
+      LinkQueues queues,
       BooleanSupplier sealing) {
     this.window = window;
+    this.queues = queues;
     this.tableHolders = tableHolders;
     this.peers = peers;
     loop = context.loop();
     self = context.self().name();
     owed = new OwedCopies(loop);
     thinLinks =
-        new ThinLinks(context, peers, () -> window.waitMillis() == 0 && !sealing.getAsBoolean());
+        new ThinLinks(context, peers, () -> window.queuedMillis() == 0 && !sealing.getAsBoolean());
   }
 
   Set<String> onThinLinks() {
@@ -177,6 +180,7 @@ final class ParcelReplicator {
     CompletableFuture<Receipt> call = peers.call(holder, ProxyProtocol.HOLD, batch);
     long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
     thinLinks.time(holder, bytes, call);
+    queues.add(holder, call);
     loop.when(call, receipt -> repay(holder), failure -> {});
     return loop.hedged(
         call,

@@ -46,10 +46,22 @@ public final class ReportIntake {
     this.holder = holder;
     this.metrics = metrics;
     stall = new ReplayStall(context.loop());
-    window = new CopyWindow(context.loop(), CopyWindow.BYTES);
+    LinkQueues queues = new LinkQueues(context.loop(), peers);
+    // A replay has no deadline, and its links are meant to be full.
+    window =
+        new CopyWindow(
+            context.loop(),
+            CopyWindow.LEAST_BYTES,
+            CopyWindow.MOST_BYTES,
+            () -> clock.hasDeadlines() && queues.areLong());
     replicator =
         new ParcelReplicator(
-            context, peers, tableHolders, window, () -> !holder.activity().freezing().isEmpty());
+            context,
+            peers,
+            tableHolders,
+            window,
+            queues,
+            () -> !holder.activity().freezing().isEmpty());
     context
         .router()
         .on(FeedProtocol.SUBMIT, batch -> receive(batch, false).thenApply(Screened::receipt));
@@ -74,9 +86,9 @@ public final class ReportIntake {
     return stall.problem();
   }
 
-  /** For how long batches now wait for their turn. */
-  public long waitMillis() {
-    return window.waitMillis();
+  /** See {@link CopyWindow#queuedMillis}. */
+  public long queuedMillis() {
+    return window.queuedMillis();
   }
 
   private CompletableFuture<Screened> receive(Batch batch, boolean repacks) {

@@ -114,6 +114,11 @@ public final class SlowLinks {
         .reduce(Long.MAX_VALUE, Math::min);
   }
 
+  /** The quickest of the last few seconds' round trips to another proxy. */
+  public long leastMillis(Node node) {
+    return peers.peer(node).roundTrips.stream().min(Long::compare).orElse(0L);
+  }
+
   /** How long the last empty call to another proxy took. */
   public long probeMillis(Node node) {
     return peers.peer(node).probes.millis();

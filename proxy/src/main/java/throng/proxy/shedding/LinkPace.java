@@ -8,18 +8,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How many reports of an epoch a proxy's loop and links carry with room to spare. That shows only
- * while they are full. It is measured only in an overload, since a fault fills them for a moment
- * too.
+ * while they are full. It is measured only in an overload, or once a queue has lasted, since a
+ * fault fills them for a moment too.
  *
  * <p>A queue also stands while a host stalls. But full links carry all that they can, so a measure
  * is taken back if they are seen to carry far more, before or after. They are never filled just to
  * find out. See {@code journal/stalls-and-thin-links.md}.
  */
 final class LinkPace {
-  /** Batches that wait so long for their turn are in a queue that stands. */
+  /** A queue that has not been empty for so long stands. */
   private static final long STANDING_MILLIS = 300;
 
   private static final long TELLING_MILLIS = 500;
+
+  /** A queue that stands so long has made reports late, whatever its cause. */
+  private static final long LASTING_MILLIS = 8000;
 
   /** The rest is for tallies, journals, the ledger, and the share of a proxy that is slow. */
   private static final double USED = 0.4;
@@ -56,6 +59,7 @@ final class LinkPace {
   private long fullSince = Long.MAX_VALUE;
   private long rowsWhenFull;
   private boolean backedUp;
+  private boolean outgrown;
 
   /** Or 0, if it is not known. */
   private double reports;
@@ -102,7 +106,7 @@ final class LinkPace {
     rows += more;
   }
 
-  /** Takes for how long batches now wait. */
+  /** Takes for how long batches have been waiting. */
   void waiting(long millis, long now) {
     if (millis < STANDING_MILLIS) {
       fullSince = Long.MAX_VALUE;
@@ -111,6 +115,7 @@ final class LinkPace {
       rowsWhenFull = rows;
     }
     backedUp = now - TELLING_MILLIS >= fullSince;
+    outgrown = now - LASTING_MILLIS >= fullSince;
 
     lately.add(new Taken(now, rows));
     while (lately.getFirst().at <= now - PEAK_MILLIS) {
@@ -130,6 +135,11 @@ final class LinkPace {
     return backedUp;
   }
 
+  /** Whether that has lasted, so that even the usual load does not fit. */
+  boolean isOutgrown() {
+    return outgrown;
+  }
+
   /** While it is backed up, in an epoch that was to have so many reports, unless they leapt. */
   void measure(long now, double usual, boolean leap) {
     double carried = rate(rowsWhenFull, now - fullSince);
@@ -141,7 +151,7 @@ final class LinkPace {
     double measured = USED * carried;
     if (reports == 0) {
       cold = largestWhole < WARMING * measured;
-      reports = USUAL_ROOM * usual;
+      reports = outgrown ? 0 : USUAL_ROOM * usual;
     } else if (cold && calmEpochs >= Pace.REMEMBERED) {
       cold = false;
       reports = 0;

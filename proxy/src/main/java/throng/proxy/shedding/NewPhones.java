@@ -26,6 +26,7 @@ final class NewPhones {
   private static final double TELLING_WORK = 2;
 
   private final long epochMillis;
+  private final long fewReports;
 
   /** The work that each of the last epochs showed time for, in reports. */
   private final Queue<Double> shown = EvictingQueue.create(Pace.REMEMBERED);
@@ -39,7 +40,9 @@ final class NewPhones {
   private int[] counted = new int[Shards.COUNT];
   private int countedShare = Shedding.ALL;
 
-  NewPhones(long epochMillis) {
+  /** However slow its scans are, an epoch takes {@code fewReports}. */
+  NewPhones(long epochMillis, long fewReports) {
+    this.fewReports = fewReports;
     this.epochMillis = epochMillis;
     shown.add(Double.POSITIVE_INFINITY);
   }
@@ -142,6 +145,12 @@ final class NewPhones {
    * early scans tell otherwise, there is time for {@code limit} reports.
    */
   double share(EpochLoad load, double reports, double unknown, long limit) {
+    return Math.max(
+        Shedding.ALL * (fewReports / Math.max(1, reports)),
+        shareInTime(load, reports, unknown, limit));
+  }
+
+  private double shareInTime(EpochLoad load, double reports, double unknown, long limit) {
     double time =
         isTimed() ? workIn(allowedMillis(load)) : Math.max((double) limit, Collections.max(shown));
     double work = reports + EXTRA_REPORTS * unknown;

@@ -37,6 +37,7 @@ class FullLinksTest {
   private final LoadShedder shedder =
       new LoadShedder(
           new Epochs(STEPS * STEP_MILLIS),
+          1000,
           new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 1000, 100L * STEPS * CARRIED),
           true,
           () -> now);
@@ -62,6 +63,20 @@ class FullLinksTest {
     assertThat(leap.get(0).lateSteps).isLessThanOrEqualTo(times > 2 ? STEPS / 2 : 10);
     assertThat(leap.subList(1, 4)).allMatch(each -> each.lateSteps <= 10);
     assertThat(leap.get(3).share * times / Shedding.ALL).isBetween(0.3, 0.5);
+    assertThat(run(3, USUAL).get(2).share).isEqualTo(Shedding.ALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soIsALoadThatGrowsPastThem(int twentiethsAnEpoch) {
+    List<Outcome> growing =
+        IntStream.range(0, 30)
+            .mapToObj(each -> runEpoch(USUAL + each * twentiethsAnEpoch * CARRIED / 20, 0))
+            .toList();
+
+    assertThat(growing).allMatch(each -> each.lateSteps <= 20);
+    assertThat(growing.subList(0, 15 / twentiethsAnEpoch))
+        .allMatch(FullLinksTest::isWholeAndInTime);
     assertThat(run(3, USUAL).get(2).share).isEqualTo(Shedding.ALL);
   }
 

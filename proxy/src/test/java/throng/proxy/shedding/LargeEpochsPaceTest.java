@@ -40,6 +40,7 @@ class LargeEpochsPaceTest {
   private final LoadShedder shedder =
       new LoadShedder(
           new Epochs(10_000),
+          1000,
           new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 1, BEST / 2),
           true,
           () -> now);

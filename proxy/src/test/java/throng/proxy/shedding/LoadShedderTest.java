@@ -22,7 +22,7 @@ class LoadShedderTest {
 
   private final Epochs epochs = new Epochs(10_000);
   private LoadShedder shedder =
-      new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY), true, () -> 0);
+      new LoadShedder(epochs, 1000, new Capacity(Long.MAX_VALUE, CAPACITY), true, () -> 0);
   private final Random random = new Random(1);
   private long epoch = 1000;
 
@@ -59,7 +59,7 @@ class LoadShedderTest {
   @Test
   void aShareThatTheCoresSetStaysIfItsEpochIsALittleOverTheForecast() {
     Capacity cores = new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 1, CAPACITY);
-    shedder = new LoadShedder(epochs, cores, true, () -> 0);
+    shedder = new LoadShedder(epochs, 1000, cores, true, () -> 0);
     shedder.heard("other", Map.of(), CAPACITY);
     for (int i = 0; i < 3; i++) {
       run(2, 0, STEPS, true);
@@ -75,7 +75,8 @@ class LoadShedderTest {
   @CsvSource({"0, 1000, 2000", "2900, 100, 2500", "7400, 100, 1000", "1000, 4000, 500"})
   void thePaceGoesByTheScansBeforeTheCloseToo(long earlyMillis, long closeMillis, long pace) {
     AtomicLong now = new AtomicLong();
-    shedder = new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY, 1, 1), true, now::get);
+    shedder =
+        new LoadShedder(epochs, 1000, new Capacity(Long.MAX_VALUE, CAPACITY, 1, 1), true, now::get);
     for (int i = 0; i < 4; i++, epoch++) {
       now.set(epochs.startMillis(epoch));
       shedder.held(epoch, new Parcel(1, 0, 0, new byte[1000 * Rows.BYTES]));

@@ -30,6 +30,7 @@ class NewPhonesTest {
   private final LoadShedder shedder =
       new LoadShedder(
           new Epochs(EPOCH_MILLIS),
+          1000,
           new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 100_000, 4_000_000),
           true,
           () -> elapsed);

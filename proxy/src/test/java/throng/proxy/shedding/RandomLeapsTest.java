@@ -101,7 +101,7 @@ class RandomLeapsTest {
     long begin = cold ? 0 : 5 * EPOCH_MILLIS + random.nextInt(20) * SEND_MILLIS;
     int fall = (int) (begin / EPOCH_MILLIS) + LEAP_EPOCHS;
     Capacity capacity = new Capacity(Long.MAX_VALUE, room, 100_000, BEST * 4 / 3);
-    shedder = new LoadShedder(new Epochs(EPOCH_MILLIS), capacity, true, () -> now);
+    shedder = new LoadShedder(new Epochs(EPOCH_MILLIS), 1000, capacity, true, () -> now);
 
     for (long time = 0; inHand <= fall + RECOVERY_EPOCHS; time += STEP_MILLIS) {
       step(time, time >= begin && time < (long) fall * EPOCH_MILLIS ? others : 0);
@@ -148,7 +148,7 @@ class RandomLeapsTest {
     usual = BEST / 2;
     extra = 7;
     Capacity capacity = new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 100_000, 10L * BEST);
-    shedder = new LoadShedder(new Epochs(EPOCH_MILLIS), capacity, true, () -> now);
+    shedder = new LoadShedder(new Epochs(EPOCH_MILLIS), 1000, capacity, true, () -> now);
 
     for (long time = 0; time < EPOCH_MILLIS; time += STEP_MILLIS) {
       step(time, 0);

@@ -1,0 +1,48 @@
+package throng.proxy.intake;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import throng.model.Node;
+import throng.net.loop.Loop;
+import throng.proxy.peers.PeerClient;
+
+/** For how long this proxy's copies have been on their way to each holder. */
+final class LinkQueues {
+  /** Sealing makes about ten calls in a row, and each waits behind the copies on its link. */
+  private static final long QUEUE_MILLIS = 100;
+
+  /** One is for the answer, and one for a connection that has been idle to gather speed. */
+  private static final int ROUND_TRIPS = 2;
+
+  private final Loop loop;
+  private final PeerClient peers;
+
+  /** Oldest first. */
+  private final ListMultimap<Node, Long> sentAt = LinkedListMultimap.create();
+
+  LinkQueues(Loop loop, PeerClient peers) {
+    this.loop = loop;
+    this.peers = peers;
+  }
+
+  /** Takes a copy that has just been sent. */
+  void add(Node holder, CompletableFuture<?> call) {
+    Long now = loop.runningMillis();
+    sentAt.put(holder, now);
+    loop.when(call, answer -> sentAt.remove(holder, now), failure -> sentAt.remove(holder, now));
+  }
+
+  /** Whether copies queue for most holders. Those of one slow holder can go to the others. */
+  boolean areLong() {
+    List<Node> holders = peers.apart();
+    return 2 * holders.stream().filter(this::isLong).count() > holders.size();
+  }
+
+  private boolean isLong(Node holder) {
+    return sentAt.containsKey(holder)
+        && loop.runningMillis() - sentAt.get(holder).get(0)
+            > QUEUE_MILLIS + ROUND_TRIPS * peers.links().leastMillis(holder);
+  }
+}
