@@ -42,4 +42,4 @@ A model reviewed the rule, and ran the real `Judgement` on the full-size load's 
 **Cost.** Storage sees a followed tile's lapsed phones from about 80, with a patch's usual noise. It saw the tile's state before.
 Outside a source's declared area, its missing phones make an area `false` only by their share.
 
-
+**Afterwards,** `chaos --seed 41102 --proxies 5` passed, in its one run. `PatchStudy` was not run, since its observer reads no lapsed phones.

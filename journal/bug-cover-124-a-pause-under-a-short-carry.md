@@ -11,6 +11,9 @@
 The same mistake had a second form. A pause that is still going on as the epoch ends was seen only in the next one. Under a longer carry that is soon enough, but here its phones are out already.
 So under a carry of less than an epoch, the time after a sender's newest row is a pause like any other. That row may be one that came in the grace, so the tally's newest time counts too.
 
+The tester's script then read `false` with no `coverage`. With no carry, a feed's first epoch had been taken for its usual number, though it had only the phones since the feed began.
+All later ones seemed a surge, whose losses get no number. The usual number now waits for an epoch in which few phones are new.
+
 **What lost.** Holding every sender to the epoch's end, in place of its middle. A feed that lags by a second would then never vouch, and its phones that switch off would all count as missing. That was reasoned, and not run.
 
 **Test.** `ShortCarryTest`, with a pause early, late and across the end.

@@ -43,4 +43,5 @@ It starts from the scan's counts, so it has no blocks, places or flows. The mani
 
 - A loss by rows with no id withholds `coverage` only from about 80 phones in a patch. Fewer put an area of 8,000 off by 0.01 at most.
 - An awaited town with under about 80 phones counts as empty.
-
+- Judging a country of 120 million phones took 164 ms where 0.7.0 took 144, and 276 against 186 while its feed lagged. That is one run of `JudgeBenchmark` each, on four cores of a busy host. What it states for storage had the same digest.
+  A first form took 177 to 189 and 300 to 397 ms. It added each tile to all its parents, and looked for patches to raise where none could be.

@@ -18,6 +18,9 @@ import throng.proxy.wire.TileCounts;
  * do, or the holdback would not hide one phone. A patch's sum includes its children's.
  */
 final class ExactSums {
+  /** Sums of the same doubles in another order differ by less. */
+  private static final double ROUNDING = 1e-3;
+
   private final Patches patches;
   private final PatchSums sums;
 
@@ -26,9 +29,11 @@ final class ExactSums {
     this(patches, patches.empty());
     for (TileCounts part : parts) {
       for (int i = 0; i < part.tiles().length; i++) {
-        sums.addUpwards(patches.tile(part.tiles()[i]), part.counts()[i]);
+        sums.addTo(patches.tile(part.tiles()[i]), part.counts()[i]);
       }
     }
+    // Each patch is reached once its children have been, though they have only just listed it.
+    sums.forEachUpwards((key, phones) -> sums.addTo(key.parent(), key.index > 0 ? phones : 0));
   }
 
   private ExactSums(Patches patches, PatchSums sums) {
@@ -85,12 +90,17 @@ final class ExactSums {
    * more. They have the draws that {@link #hold} gives them with the same arguments.
    */
   ExactSums raised(Counted kind, int source) {
+    // No draw is made where it could change nothing, and mostly none could.
+    PatchSums ofChildren = sums.ofChildren((key, phones) -> phones);
+    if (!ofChildren.any(key -> ofChildren.of(key) > sums.of(key) + ROUNDING)) {
+      return this;
+    }
     PatchSums result = sums.copy();
     Layer held = new Layer(patches, kind, source, result);
     for (PatchLevel level : List.of(PatchLevel.TILE, PatchLevel.SQUARE, PatchLevel.DISTRICT)) {
-      // No draw is made where it could change nothing.
       PatchSums most = result.ofChildren((key, phones) -> phones);
-      List<PatchId> some = result.at(level, key -> most.of(key.parent()) > result.of(key.parent()));
+      List<PatchId> some =
+          result.at(level, key -> most.of(key.parent()) > result.of(key.parent()) + ROUNDING);
       held.draw(some);
       PatchSums least = patches.empty();
       some.forEach(key -> least.addTo(key.parent(), held.faint(key) > 0 ? result.of(key) : 0));

@@ -51,7 +51,8 @@ final class Layer {
     // Under k never do, so they need no draw.
     List<PatchId> some = exact.those(key -> patches.noise().mayShow(exact.of(key)));
     draw(some);
-    return some.stream().filter(key -> noisy(key) >= patches.noise().floor()).toList();
+    some.removeIf(key -> noisy(key) < patches.noise().floor());
+    return some;
   }
 
   /** The patches that have enough to show, if their parents have. */
@@ -105,7 +106,8 @@ final class Layer {
 
   /** The same, or 0 if noise alone could make it. Phones are faint from half the floor. */
   double faint(PatchId key) {
-    return noisy(key) >= patches.noise().faintFloor() ? noisy(key) : 0;
+    double phones = noisy(key);
+    return phones >= patches.noise().faintFloor() ? phones : 0;
   }
 
   private double heldBack(SourceNoise noise, PatchId key) {

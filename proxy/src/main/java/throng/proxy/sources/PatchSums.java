@@ -36,15 +36,21 @@ final class PatchSums {
 
   /** Adds to one patch, and leaves its parents as they are. */
   void addTo(PatchId key, double phones) {
-    put(key, of(key) + phones);
+    listedPage(key)[key.index % PAGE] += phones;
   }
 
   void put(PatchId key, double value) {
-    if (values[key.index / PAGE] == null) {
-      values[key.index / PAGE] = new double[PAGE];
+    listedPage(key)[key.index % PAGE] = value;
+  }
+
+  private double[] listedPage(PatchId key) {
+    if (!listed.get(key.index)) {
+      listed.set(key.index);
+      if (values[key.index / PAGE] == null) {
+        values[key.index / PAGE] = new double[PAGE];
+      }
     }
-    values[key.index / PAGE][key.index % PAGE] = value;
-    listed.set(key.index);
+    return values[key.index / PAGE];
   }
 
   void remove(PatchId key) {

@@ -508,8 +508,12 @@ final class ShortTowns {
     PatchSums next = patches.empty();
     TileCounts unvouched = unvouched();
     Layer due = new ExactSums(patches, unvouched).holdWith(grounds.held());
+    boolean none = unvouched.total() == 0;
     for (PatchId key : Iterables.concat(due.overFloor(), had.get().those(any -> true))) {
-      next.put(key, Math.max(now(key), Math.min(mostHad(key), nowIn(due, key, unvouched))));
+      if (!next.has(key)) {
+        double with = none ? 0 : nowIn(due, key, unvouched);
+        next.put(key, Math.max(now(key), Math.min(mostHad(key), with)));
+      }
     }
     if (anySender(SenderJudge::slowsCensus)) {
       double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));

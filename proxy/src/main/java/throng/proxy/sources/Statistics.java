@@ -47,6 +47,8 @@ final class Statistics {
     if (!filling && !facts.shed()) {
       judgeNewcomers(expected);
     }
+    // Under a short carry, a first epoch may have any share of its phones.
+    boolean begins = before.usual() == null && !failures.isEmpty();
     // Phones that come back from a known loss say nothing of how often they report.
     boolean sound =
         !facts.gap()
@@ -66,7 +68,7 @@ final class Statistics {
             source,
             source.declared().all(),
             before.usual(),
-            faulty || facts.shed(),
+            faulty || facts.shed() || begins,
             source.unshed(count.missing()) + (double) count.marked() / facts.admittedShare());
     usual = ending ? null : fall.usual;
     if (fall.fallen && !ending) {

@@ -17,6 +17,8 @@ class ShortCarryTest extends TwoTowns {
     use(new ProxyCluster(1, 3, 10_000, ClockSource.WALL));
     build(cluster.feed("east"));
     scenario.towns.forEach(each -> each.periodMillis = 10_000);
+    // Its first epoch has under half its phones, which must not pass for the usual number.
+    cluster.world.runFor(16_000 - cluster.world.nowMillis() % 10_000);
     settle();
     run(fromMillis);
     silence(millis);
