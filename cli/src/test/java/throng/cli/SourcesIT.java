@@ -1,6 +1,7 @@
 package throng.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
@@ -93,7 +94,7 @@ class SourcesIT {
     }
     feed(rows, "west");
 
-    assertThat(count(7).get("count").asInt()).isBetween(7000, 7600);
+    assertThat(count(7).at("/peak/count").asInt()).isCloseTo(7600, within(150));
     assertThat(count(7).get("complete").toString()).isEqualTo("false");
   }
 
@@ -106,7 +107,7 @@ class SourcesIT {
     Collections.sort(rows);
     feed(rows, "west");
 
-    assertThat(count(9).get("count").asInt()).isBetween(2400, 2700);
+    assertThat(count(9).at("/peak/count").asInt()).isCloseTo(2700, within(150));
     assertThat(count(9).get("complete").toString()).isEqualTo("false");
   }
 
