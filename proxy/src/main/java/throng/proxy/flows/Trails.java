@@ -141,30 +141,19 @@ final class Trails {
       if (until >= trip.left() && visit.from() <= trip.came() + (visit.isOpen() ? WALK_TICKS : 0)) {
         schedule
             .countedAs(visit.place(), day)
-            .ifPresent(
-                place ->
-                    found.add(
-                        new Visit(
-                            place,
-                            visit.from(),
-                            until,
-                            State.ENDED,
-                            visit.proved() || visit.isOpen())));
+            .ifPresent(place -> found.add(Visit.ended(place, visit.from(), until)));
       }
     }
     return found;
   }
 
-  /** One that was not proved is kept if it may have been long enough, between two reports. */
+  /** Nothing is left of one that was too short. */
   private static @Nullable Visit end(
       long phone, Visit visit, FlowSchedule schedule, LegWriter writer) {
     if (visit.state() == State.SILENT) {
       log(phone, visit, schedule, writer);
     }
-    long millis = (visit.until() - visit.from()) * Fix.TICK_MILLIS;
-    return visit.proved() || millis >= schedule.minStayMillis(visit.place())
-        ? visit.in(State.ENDED)
-        : null;
+    return visit.proved() ? visit.in(State.ENDED) : null;
   }
 
   private static void log(long phone, Visit visit, FlowSchedule schedule, LegWriter writer) {

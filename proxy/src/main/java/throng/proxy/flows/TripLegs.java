@@ -55,16 +55,13 @@ final class TripLegs {
     Visit last = Collections.max(visits, BY_START);
     int firstEnd = FlowPairs.place(first.place());
     int lastEnd = FlowPairs.place(last.place());
-    // It did not travel to a place that it had been in since before it left. An end that is not
-    // proved may or may not be the true one, so its legs are dropped.
-    if (first.proved() && first.from() >= trip.left()) {
+    // It did not travel to a place that it had been in since before it left.
+    if (first.from() >= trip.left()) {
       offer(trip, origin, firstEnd, first.from() - trip.start());
     }
-    if (last.proved() && lastEnd != firstEnd && last.from() >= trip.left()) {
+    if (lastEnd != firstEnd && last.from() >= trip.left()) {
       offer(trip, origin, lastEnd, last.from() - trip.start());
-      if (first.proved()) {
-        offer(trip, firstEnd, lastEnd, last.from() - first.until());
-      }
+      offer(trip, firstEnd, lastEnd, last.from() - first.until());
     }
   }
 
