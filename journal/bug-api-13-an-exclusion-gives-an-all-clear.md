@@ -10,6 +10,9 @@ Uncounted ground has an alert of its own kind, `excluded`, so that a permanent o
 
 **A trap.** A place with a permanent exclusion never has an all-clear, so its open alert would hide every later crowd. It is therefore sent again whenever the count passes the limit anew.
 
+**A regression, found by the next tester.** At first `withheld` ended no alert either. So a limit under a blank's bound, 233 by default, never cleared, and Alertmanager did not page for the next crowd.
+A whole count of too few now ends the alert, with a text that says so and is no all-clear. The seeded test was changed to demand that text.
+
 **Tests.** `PagerTest.anExclusionIsNoAllClearAndTheNextCrowdStillPages`, and `whateverHappensOnlyAWholeCountClearsAndAllBlindnessAlerts`. They were written with the fix.
 
 **Cost.** Such a place's alert stays open. Alertmanager knows an alert by its labels, so it pages for the later crowds only at its `repeat_interval`.

@@ -29,13 +29,15 @@ final class NoticeText {
             there || !level.hasNonNull("time") ? "" : " at " + level.get("time").asText());
   }
 
-  static String gone(String name, JsonNode answer) {
+  static String gone(String name, PlaceNews place) {
+    if (place.hasEnded()) {
+      return "The alert for " + name + " has ended, since it is no longer watched.";
+    }
+    if (place.hasTooFewToCount()) {
+      return "The alert for " + name + " has ended: too few are there to be counted.";
+    }
     return "All clear: %s is under its limit of %s%s."
-        .formatted(name, limit(answer), figure(answer.at("/alert/present")));
-  }
-
-  static String left(String name) {
-    return "The alert for " + name + " has ended, since it is no longer watched.";
+        .formatted(name, limit(place.answer()), figure(place.alert().path("present")));
   }
 
   static String goneMeanwhile(String name) {

@@ -164,11 +164,9 @@ public final class Pager {
             Kind.CROWD, epoch, place.id(), alert, NoticeText.crowd(called(place), place.answer()));
         crowds.put(place.id(), new Crowd(place.name(), false));
       }
-    } else if (before != null && (place.hasEnded() || place.isSeenClear())) {
-      String name = called(place);
-      String text =
-          place.hasEnded() ? NoticeText.left(name) : NoticeText.gone(name, place.answer());
-      alerts.resolve(Kind.CROWD, epoch, place.id(), alert, text);
+    } else if (before != null
+        && (place.hasEnded() || place.isSeenClear() || place.hasTooFewToCount())) {
+      alerts.resolve(Kind.CROWD, epoch, place.id(), alert, NoticeText.gone(called(place), place));
       crowds.remove(place.id());
     } else if (before != null) {
       crowds.put(place.id(), new Crowd(place.name(), true));

@@ -53,6 +53,11 @@ record PlaceNews(String id, String name, JsonNode answer) {
         && (is("below") || (is("possible") && under && answer.path("complete").asBoolean()));
   }
 
+  /** Under a limit below a blank's bound, that is all that a whole count can ever show. */
+  boolean hasTooFewToCount() {
+    return alert().at("/present/lacks").isEmpty() && is("withheld");
+  }
+
   private boolean is(String state) {
     return alert().at("/present/state").asText().equals(state);
   }

@@ -172,6 +172,17 @@ class PagerTest {
   }
 
   @Test
+  void aLimitUnderABlanksBoundStillEndsItsAlertAndPagesAnew() throws Exception {
+    event("1", lacking("a", "above"));
+    event("361", lacking("a", "withheld"));
+    event("362", lacking("a", "above"));
+
+    assertThat(summary())
+        .containsExactly("1 CROWD FIRING a", "361 CROWD RESOLVED a", "362 CROWD FIRING a");
+    assertThat(sent.get(1).text()).contains("too few");
+  }
+
+  @Test
   void oneDeadFeedDoesNotHideAnother() throws Exception {
     event("1", place("west", "incomplete", "unknown", false));
     now = now.plusSeconds(60);
@@ -252,7 +263,12 @@ class PagerTest {
           open.add(key);
         } else {
           assertThat(open.remove(key)).isTrue();
-          assertThat(notice.place() == null ? "" : held.get(key)).isIn("", "below", "possible");
+          assertThat(notice.place() == null ? "" : held.get(key))
+              .isIn("", "below", "possible", "withheld");
+          assertThat(notice.kind() == Notice.Kind.CROWD && notice.text().startsWith("All clear"))
+              .isEqualTo(
+                  notice.kind() == Notice.Kind.CROWD
+                      && Set.of("below", "possible").contains(held.get(key)));
         }
       }
       held.forEach(
