@@ -28,6 +28,10 @@ final class CellIndex {
   private final int[] places;
 
   private final boolean hasAreas;
+
+  /** An ECGI, such as {@code 222-1-1234567}, goes from its network straight to its cell. */
+  private final boolean areaMayBeLeftOut;
+
   private final boolean hasNetworks;
   private final int mostGroups;
   private final BitSet countries;
@@ -46,6 +50,10 @@ final class CellIndex {
     parts = header.parts;
     places = Arrays.stream(PlanColumn.values()).mapToInt(parts::indexOf).toArray();
     hasAreas = header.has(PlanColumn.AREA);
+    areaMayBeLeftOut =
+        hasAreas
+            && (header.has(PlanColumn.PLMN)
+                || (header.has(PlanColumn.MCC) && header.has(PlanColumn.NET)));
     hasNetworks = !parts.isEmpty() || header.has(PlanColumn.RADIO);
   }
 
@@ -93,9 +101,10 @@ final class CellIndex {
   private Name name(String id, String area, long network, String radio) {
     if (!parts.isEmpty() && CellIds.groups(id) > mostGroups) {
       String[] groups = CellIds.split(id.strip(), parts.size());
-      if (!groups[parts.size()].isEmpty()) {
-        id = groups[parts.size()];
-        area = part(groups, PlanColumn.AREA);
+      boolean whole = !groups[parts.size()].isEmpty();
+      if (whole || (areaMayBeLeftOut && !part(groups, PlanColumn.AREA).isEmpty())) {
+        id = whole ? groups[parts.size()] : part(groups, PlanColumn.AREA);
+        area = whole ? part(groups, PlanColumn.AREA) : area;
         network =
             Network.isPlmn(part(groups, PlanColumn.PLMN))
                 ? Network.ofPlmn(groups[0], radio)

@@ -17,6 +17,9 @@ final class Network {
 
   private static final CharMatcher OF_PLMN = CharMatcher.anyOf("0123456789-.");
 
+  /** As in {@code 3GPP-E-UTRAN-FDD}, where the radio's name follows. */
+  private static final String STANDARD = "3gpp";
+
   /** How the names of each radio begin. */
   private static final List<List<String>> RADIOS =
       List.of(
@@ -77,9 +80,14 @@ final class Network {
       return 0;
     }
     String name = Ascii.toLowerCase(text);
+    // 5G that is not standalone has an LTE cell too, and either may be named.
+    if (name.contains("nsa")) {
+      return 0;
+    }
+    int from = name.startsWith(STANDARD) ? STANDARD.length() + 1 : 0;
     for (int i = 0; i < RADIOS.size(); i++) {
       for (String start : RADIOS.get(i)) {
-        if (name.startsWith(start)) {
+        if (name.startsWith(start, from)) {
           return i + 1;
         }
       }

@@ -41,11 +41,14 @@ enum PlanColumn {
   VALID_DATE_END(null, "validdateend", "validto", "validuntil", "dateend", "enddate");
 
   private static final Pattern LIKE_RANGE =
-      Pattern.compile("reach|coverage|footprint|extent|polygon|diameter|cell ?size|\\bdist");
+      Pattern.compile(
+          "reach|coverage|footprint|extent|polygon|diameter|cell ?size|\\bdist(ance)?\\b");
   private static final Pattern LIKE_AZIMUTH =
       Pattern.compile("azim|bearing|heading|orientation|\\b(azi?|dir|direction)\\b");
   private static final Pattern LIKE_BEAM_WIDTH =
       Pattern.compile("beam|aperture|opening|sector ?(width|angle)|\\bh?p?bw h\\b|hpbw");
+  private static final Pattern NO_MEASURE =
+      Pattern.compile("\\b(type|kind|class|status|name|code|id|date|time)$");
   private static final Pattern UPRIGHT = Pattern.compile("\\bv(beam|bw|\\b)|vert|elev|tilt");
 
   /** The field whose units its name may end in. */
@@ -77,6 +80,7 @@ enum PlanColumn {
   boolean isSuggestedBy(List<String> words) {
     String name = String.join(" ", words);
     return !UPRIGHT.matcher(name).find()
+        && !NO_MEASURE.matcher(name).find()
         && switch (this) {
           case RANGE ->
               ReportField.ACCURACY.isSuggestedBy(words) || LIKE_RANGE.matcher(name).find();

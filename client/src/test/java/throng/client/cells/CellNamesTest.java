@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.input.Cells.Site;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
@@ -60,6 +62,11 @@ class CellNamesTest {
           radio,mcc,net,area,cell | GSM,222,1,10,7 | at 11.0
           rat,cell | 3G,222-1-10-7 | at 12.0
           rat,cell | 6,8 | at 13.0
+          rat,cell | 3GPP-E-UTRAN-FDD,8 | at 13.0
+          rat,cell | 3GPP-GERAN,222-1-10-7 | at 11.0
+          rat,cell | 5G NSA,8 | at 13.0
+          rat,cell | ,222-1-5 | at 17.0
+          rat,cell | ,208-1-5 | not in the plan
           mcc,net,area,cell | 222,1,10,7 | give its [radio, mcc, net, area]
           tac,cell | 22,9 | at 15.0
           tac,cell | 21,9 | several places
@@ -76,6 +83,21 @@ class CellNamesTest {
           """)
   void everyPartThatBothGiveIsUsed(String names, String values, String found) throws IOException {
     assertThat(read(plan(PARTS, Map.of()), names, values)).contains(found);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"district", "coverage_type", "opening_date", "beam_id", "Reach Class"})
+  void aColumnThatHoldsNoMeasureRefusesNoPlan(String name) throws IOException {
+    assertThat(read(plan("cell,lon,lat,range," + name + "/1,11,45,900,x", Map.of()), "cell", "1"))
+        .isEqualTo("at 11.0");
+    assertThat(PlanColumn.RANGE.isSuggestedBy(ReportField.words(name))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("feed-69: an event whose plmn is its subscriber's is invalid")
+  void anEventsPlmnMayBeItsSubscribers() throws IOException {
+    assertThat(read(plan(PARTS, Map.of()), "mcc,mnc,plmn,cell", "222,1,26201,8"))
+        .isEqualTo("at 13.0");
   }
 
   @Test

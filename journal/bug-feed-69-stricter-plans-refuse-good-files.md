@@ -1,0 +1,17 @@
+# feed-69: stricter cell plans refuse some good files
+
+**Found** by a new tester, which is a model, in the fixes of feed-61 and feed-62. 0.7.0 read all of these rightly. None was misread in silence.
+
+| Input | Cause | Now |
+|---|---|---|
+| A plan with `district`, `coverage_type` or `opening_date` | The name looked like a range or a beam width. | A name that ends in a word such as `type` or `date` is no measure. |
+| The radio `3GPP-E-UTRAN-FDD` | It begins with "3G". | The name after `3GPP-` counts. |
+| `5G NSA`, on its LTE cell | It was taken for NR. | It names no radio. |
+| An ECGI, for a plan that has areas | The id had to give every part. | It may leave the area out, after a whole network. |
+
+`CellNamesTest` has these cases, and they failed first.
+
+**Still open,** each with a message, and each settled by `--column`:
+
+- An event's `plmn` is taken for its cell's, as multimno has it. Where it is the subscriber's, or a shared mast's second, the event is `invalid`. `anEventsPlmnMayBeItsSubscribers` is marked.
+- Events with both `rat` and `technology`, or both `eci` and `nci`, are refused. So are plans with both `cgi` and `ci`, or with `lac` and `tac` both filled.
