@@ -12,6 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedParts;
+import throng.client.Remains;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.RowParser;
@@ -162,6 +163,19 @@ final class FeedSink implements Sink, Rereader.Target {
       feed.offer(row.getAsLong(), valid.phoneId(), valid.report());
     }
     return valid.report().timeMillis();
+  }
+
+  @Override
+  public void markLast() {
+    RowParser.Parsed last = rows.get(next - 1);
+    Remains remains =
+        last instanceof RowParser.Valid valid
+            ? new Remains(valid.phoneId(), valid.report())
+            : ((RowParser.Invalid) last).remains();
+    // The proxies take nameless rows for a share of one epoch's, and these are of a whole carry.
+    if (remains.phone() != Feed.NO_PHONE) {
+      feed.noteInvalid(remains);
+    }
   }
 
   @Override

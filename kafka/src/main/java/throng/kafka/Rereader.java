@@ -64,6 +64,9 @@ final class Rereader {
      */
     long resend(LongSupplier row, ConsumerRecord<byte[], byte[]> record, long oldestMillis);
 
+    /** Says that the record last given could never count, so that its phone is missing again. */
+    void markLast();
+
     /** As {@link Sink#expect}. */
     void expect(List<ConsumerRecord<byte[], byte[]>> records);
 
@@ -222,7 +225,7 @@ final class Rereader {
       target.expect(records.records(id));
       for (ConsumerRecord<byte[], byte[]> record : records.records(id)) {
         if (record.offset() < reading.endOffset && !GroupMember.isTombstone(record)) {
-          reading.add(target.resend(checkpoints::nextRow, record, oldestMillis), oldestMillis);
+          resend(reading, record, oldestMillis);
         }
       }
     }
@@ -238,6 +241,18 @@ final class Rereader {
       assign();
     }
     return !records.isEmpty();
+  }
+
+  /** The lost tables also had the marks of the last carry's late, future and invalid rows. */
+  private void resend(Reading reading, ConsumerRecord<byte[], byte[]> record, long oldestMillis) {
+    long time = target.resend(checkpoints::nextRow, record, oldestMillis);
+    // A producer may stamp a record with its report's time, but those before it say when it came.
+    long written = Math.max(record.timestamp(), reading.newestMillis);
+    long useful = Math.min(oldestMillis, written - sink.usefulForMillis());
+    if (written >= oldestMillis - sink.epochMillis() && (time == Sink.NO_TIME || time < useful)) {
+      target.markLast();
+    }
+    reading.add(time, oldestMillis);
   }
 
   /** Once its rows have their verdicts, declares a reading, or tries again if any was lost. */

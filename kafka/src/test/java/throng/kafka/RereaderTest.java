@@ -15,12 +15,16 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.wire.Account.Reread;
 
 /** The tables are lost at 30 s, when reports from 15 s on are worth sending again. */
 class RereaderTest extends MemberOnATopic implements Rereader.Target {
   private final Map<Integer, Reread> declared = new HashMap<>();
   private final List<Sent> resent = new ArrayList<>();
+  private final List<Long> marked = new ArrayList<>();
+  private long lastOffset;
   private boolean broken;
   private final Topic past =
       new Topic() {
@@ -61,6 +65,24 @@ class RereaderTest extends MemberOnATopic implements Rereader.Target {
         .allMatch(each -> each.times().first() == 15_190);
     runBoth(3000);
     assertThat(resent).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastCarrysLateAndUnreadableRowsAreMarkedAgain(boolean stampedAsReported) {
+    timeOf =
+        offset ->
+            switch ((int) offset) {
+              case 100, 2000 -> -7_200_000;
+              case 200, 2500 -> Sink.NO_TIME;
+              default -> offset * 10;
+            };
+    stampOf = offset -> stampedAsReported && offset == 2000 ? 0 : offset * 10;
+    runBoth(3000);
+
+    assertThat(marked).containsExactlyInAnyOrder(2000L, 2000L, 2500L, 2500L);
+    answerAll();
+    assertThat(declared).hasSize(2);
   }
 
   @Test
@@ -146,11 +168,17 @@ class RereaderTest extends MemberOnATopic implements Rereader.Target {
 
   @Override
   public long resend(LongSupplier row, ConsumerRecord<byte[], byte[]> record, long oldestMillis) {
-    long time = timeOf.applyAsLong(record.offset());
+    lastOffset = record.offset();
+    long time = timeOf.applyAsLong(lastOffset);
     if (time >= oldestMillis) {
       resent.add(new Sent(row.getAsLong(), current, record.offset(), now - time));
     }
     return time;
+  }
+
+  @Override
+  public void markLast() {
+    marked.add(lastOffset);
   }
 
   @Override
