@@ -5,12 +5,14 @@ import static throng.model.Completeness.MOST_MISSING;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.ScanCounts.Ground;
+import throng.proxy.wire.SenderCount;
 import throng.proxy.wire.TileCounts;
 
 /** Where an epoch's scan found the phones of each group of senders. */
@@ -22,6 +24,8 @@ final class Grounds {
 
   private final Map<Integer, Ground> byGroup;
   private final Map<String, Integer> indexes = new HashMap<>();
+  private final List<Gain> gains;
+  private final long gained;
   private final ExactSums present;
   private final Layer held;
   private final boolean burst;
@@ -30,12 +34,17 @@ final class Grounds {
   /** The phones that a source's replaced senders have left behind, as held back. */
   private record Left(PatchSums phones, boolean emptied) {}
 
+  /** The phones that a source's senders have just taken from other senders. */
+  private record Gain(String source, long bornMillis, long phones) {}
+
   /** Takes the memory that the scan's terms were made from. */
   Grounds(SourceMemory memory, EpochFacts facts, Patches patches) {
     this.facts = facts;
     this.patches = patches;
     byGroup = Maps.uniqueIndex(facts.counts().grounds(), Ground::group);
     memory.states().forEach(each -> indexes.put(each.name(), indexes.size()));
+    gains = memory.states().stream().map(this::gainOf).toList();
+    gained = facts.counts().senders().stream().mapToLong(SenderCount::gained).sum();
     present = new ExactSums(patches, facts.present());
     held = present.hold(Counted.PRESENT, Shortfall.ALL_SOURCES);
     burst = findBurst();
@@ -79,6 +88,21 @@ final class Grounds {
         .filter(key -> phones.of(key) > share * (phones.of(key) + held.noisy(key)))
         .mapToDouble(phones::of)
         .sum();
+  }
+
+  /** The phones that have just gone to a source's own senders, or to sources born after a time. */
+  long gainedByHeirs(String source, long sinceMillis) {
+    return gained
+        - gains.stream()
+            .filter(each -> each.bornMillis <= sinceMillis && !each.source.equals(source))
+            .mapToLong(Gain::phones)
+            .sum();
+  }
+
+  private Gain gainOf(SourceState source) {
+    long phones =
+        source.senders().stream().mapToLong(each -> facts.countOf(each.id()).gained()).sum();
+    return new Gain(source.name(), source.marks().bornMillis(), phones);
   }
 
   private boolean findBurst() {

@@ -70,6 +70,7 @@ final class OldSources {
         0,
         0,
         0,
+        0,
         false,
         lost ? since : 0,
         null,

@@ -18,6 +18,7 @@ import throng.proxy.sources.Declarations.Accounts;
  * @param closed its run has said that it is done
  * @param loyalty about the percentage of its reporting phones that it had before
  * @param passedOn its phones that have lately gone to other senders, less those that it took
+ * @param walkedOut since it died, its phones that went to neighbours less those that went to heirs
  * @param switchedOff so many of its phones would usually have run out while it did not vouch
  * @param fillingSince it began with mostly new phones, and has had all their rows since this time;
  *     0 once that is a carry
@@ -39,6 +40,7 @@ public record Sender(
     Peak peak,
     int loyalty,
     long passedOn,
+    long walkedOut,
     double switchedOff,
     long fillingSince,
     boolean fresh,
@@ -60,6 +62,7 @@ public record Sender(
         false,
         Group.RUNNING,
         new Peak(0, 0, 0, 0, true, false),
+        0,
         0,
         0,
         0,
@@ -154,6 +157,7 @@ public record Sender(
         peak,
         loyalty,
         passedOn,
+        walkedOut,
         switchedOff,
         fillingSince,
         fresh,

@@ -43,6 +43,7 @@ final class SenderJudge {
   // These are as in the next epoch's {@link Sender}.
   Peak peak;
   double passedOn;
+  long walkedOut;
   double switchedOff;
   @Nullable Handover handover;
 
@@ -77,6 +78,7 @@ final class SenderJudge {
     peak = last.peak();
     usual = last.usual();
     passedOn = (double) last.passedOn();
+    walkedOut = word.wentOn ? 0 : last.walkedOut();
     switchedOff = last.switchedOff();
     handover = word.wentOn ? null : last.handover();
     boolean blinded = facts.tally() == Tally.TABLE_LOST && !isNew;
@@ -142,6 +144,7 @@ final class SenderJudge {
     succession =
         new Succession(source, this, peers.stream().filter(each -> each != this).toList(), grounds);
     handover = succession.handover;
+    walkedOut = succession.vacancy.walkedOut;
     away =
         word.silent()
             && !succession.taken
@@ -374,9 +377,17 @@ final class SenderJudge {
 
   /** Whether it is a partition that nobody reads, or whose records can't be read. */
   boolean stalled() {
-    return !word.wentOn
-        && !forgotten()
-        && (accounts.all().isEmpty() || accounts.any(Account::awaited));
+    return !word.wentOn && !forgotten() && unread();
+  }
+
+  /** Whether no run speaks for it, or rows are due that have not come. */
+  boolean unread() {
+    return accounts.all().isEmpty() || accounts.any(Account::awaited);
+  }
+
+  /** Whether it is silent, and its phones no longer show where its rows are missed. */
+  boolean stranded() {
+    return succession != null && succession.stranded && word.silent();
   }
 
   boolean replaced() {
@@ -449,6 +460,7 @@ final class SenderJudge {
         peak,
         name.keyless() ? word.loyalty : 0,
         Math.round(passedOn),
+        walkedOut,
         forgotten() ? 0 : switchedOff,
         filling.sinceMillis,
         filling.fresh,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
 import throng.client.wire.Origin;
+import throng.model.Build;
 import throng.model.Completeness.State;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
@@ -244,6 +245,8 @@ final class SourceJudge {
             waits
                 ? new Failure(SourceRule.SILENT, each.name.part(), Double.NaN)
                 : new Failure(SourceRule.TABLE_LOST, Failure.WHOLE, Double.NaN));
+      } else if (each.stranded()) {
+        failEverywhere(new Failure(SourceRule.SILENT, each.name.part(), Double.NaN));
       } else if (each.fills()) {
         failEverywhere(SourceRule.SETTLING, Double.NaN);
       }
@@ -491,10 +494,16 @@ final class SourceJudge {
                 heldThrough,
                 undeclaredThrough,
                 statistics.leftOut,
-                statistics.strangers),
+                statistics.strangers,
+                bornMillis()),
             turnover,
             usual,
             statistics.absences));
+  }
+
+  private long bornMillis() {
+    boolean isBorn = before.rhythm() == null && rhythm != null && facts.inVersion(Build.VERSION_8);
+    return isBorn ? end : before.marks().bornMillis();
   }
 
   /** The one that it had, while a run still uses that. Else the catalog would change by turns. */

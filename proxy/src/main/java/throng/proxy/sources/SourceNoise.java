@@ -61,7 +61,8 @@ public final class SourceNoise {
     MOVED,
     LATE,
     NAMELESS,
-    LEFT_OVER_OTHERS
+    LEFT_OVER_OTHERS,
+    WALKED_OUT
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {

@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.model.SourceNames;
@@ -41,6 +42,7 @@ public record SourceState(
    * @param undeclaredThrough rows that nobody accounted for may stand through then
    * @param leftOut about the most rows of an epoch that were lately outside or excluded
    * @param strangers its unknown phones, over the last epochs in which they were most that reported
+   * @param bornMillis its first good row came about then; 0 if that was before cluster version 8
    */
   public record Marks(
       long heardMillis,
@@ -51,7 +53,8 @@ public record SourceState(
       long heldThrough,
       long undeclaredThrough,
       long leftOut,
-      long strangers) {
+      long strangers,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long bornMillis) {
     /** See {@link throng.client.wire.FeedProtocol.View#lostTables}. */
     public long lostTables() {
       return held == SourceRule.TABLE_LOST ? heldThrough : 0;
@@ -59,7 +62,7 @@ public record SourceState(
   }
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
-    Marks marks = new Marks(0, 0, 0, certificate != null, null, 0, 0, 0, 0);
+    Marks marks = new Marks(0, 0, 0, certificate != null, null, 0, 0, 0, 0, 0);
     return new SourceState(
         name,
         certificate,

@@ -28,7 +28,7 @@ final class StatedParts {
     Accounts accounts = source.declared().all();
     Set<Part> heard = new HashSet<>();
     senders.stream()
-        .filter(each -> !each.forgotten())
+        .filter(each -> !each.replaced())
         .forEach(each -> heard.add(new Part(each.name.log(), each.name.part())));
     boolean awaitsUsed = young || accounts.all().isEmpty();
     // A partition that is held and has no records waiting is only empty, unless the ledger is new.

@@ -30,6 +30,11 @@ final class Succession {
   /** One that may have its phones has lost rows. */
   final boolean toALosingOne;
 
+  final Vacancy vacancy;
+
+  /** Most of its phones have gone to others, none of which has its place. */
+  final boolean stranded;
+
   private final SenderJudge sender;
   private final Subject source;
   private final EpochFacts facts;
@@ -55,10 +60,16 @@ final class Succession {
     double unaccounted = (double) peak.phones() - sender.passedOn - sender.standing();
     double gone = Math.max(sender.out(), blind ? unaccounted : 0);
     left = sender.standing() + gone;
-    taken = !others.isEmpty() && (passedOnOver(gone) || (gone == 0 && awaitsReports(others)));
+    vacancy = new Vacancy(source, sender, grounds);
+    boolean vacant = !sender.replaced() && vacancy.isOpen(others, this::lacking);
+    stranded = vacant && passedOnOver(left);
+    taken =
+        !vacant
+            && !others.isEmpty()
+            && (passedOnOver(gone) || (gone == 0 && awaitsReports(others)));
     toALosingOne =
         others.stream().anyMatch(each -> each.word.rhythm.throughMillis() == Doubts.NEVER);
-    Handover open = sender.replaced() ? sender.handover : opened(others);
+    Handover open = sender.replaced() || stranded ? sender.handover : opened(others);
     emptied = !blind && open != null && grounds.emptied(source.before().name());
     double out = Math.max(left, (double) source.count().missing());
     double evenly = out / Math.max(1, out + (double) SourceJudge.sum(others, SenderCount::phones));
