@@ -24,6 +24,8 @@ A row with a time outside `--from` and `--to` is no loss. A row whose columns ca
 
 A first form let phones that never had a position be 2% of their source, as those with no fix may. That was looser than the 1% of rows which it replaced, so it is 1%.
 
+**A regression, found by the next tester.** A row with no id and a swapped or half-unset position was placed outside, and so was no loss: a tenth of such rows read `true`. It now counts against its source.
+
 **Tests.** `InvalidFirstRowsTest`, `UnsentRowsTest.inAFileThatIsSortedByPhoneEachEpochHasItsBadRows`, and `SourcesIT.aRowWithNoIdIsMissedWhereItIs` with the test after it.
 
 Two tests had used a row with no position as one that nobody can trace. `UnseenLossesTest`'s story and `RunsTest`'s mirror now spoil its phone too, and the mirror has both cases.

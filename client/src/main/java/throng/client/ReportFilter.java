@@ -73,7 +73,7 @@ final class ReportFilter {
     double lon = row.lon();
     PositionUse use = useOfAny(lat, lon, row.accuracy());
     boolean placed = use != PositionUse.NO_FIX;
-    if (phone == NO_PHONE && placed) {
+    if (phone == NO_PHONE && placed && !isMisread(lat, lon)) {
       noteInvalid(lat, lon);
     } else if (phone == NO_PHONE) {
       noteInvalid();
@@ -199,6 +199,13 @@ final class ReportFilter {
           inside ? refusal : Verdict.OUTSIDE);
     }
     return inside && refusal != Verdict.OVERLOADED ? refusal : null;
+  }
+
+  /** As {@link #markIfMisread} tells it. */
+  @SuppressWarnings("ArgumentSelectionDefectChecker") // The swap is meant.
+  private boolean isMisread(double lat, double lon) {
+    return !serves(lat, lon, Epochs.NONE)
+        && (serves(lon, lat, Epochs.NONE) || lat == 0 || lon == 0);
   }
 
   /** A position that is outside may be swapped, or half unset. Then its phone has not left. */

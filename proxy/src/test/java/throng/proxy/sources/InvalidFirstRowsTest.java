@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Report;
 import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
@@ -21,6 +22,19 @@ class InvalidFirstRowsTest extends TwoTowns {
     run(90_000);
 
     assertNoShortCountIsComplete(east);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowWithNoIdIsALossThoughItsPositionIsSwappedOrHalfUnset(boolean swapped) {
+    west = town(Town.WEST, PHONES, cluster.feed("city"));
+    west.spoil =
+        good -> new Report("NULL", good.timeMillis(), swapped ? good.lon() : 0, good.lat(), 0, 0);
+    west.spoiledPercent = 101;
+    east = town(Town.WEST + 1e-5, 9 * PHONES, west.feed);
+    run(90_000);
+
+    assertThat(sinceEverywhere()).hasSizeGreaterThan(5).noneMatch(Scenario.Reading::whole);
   }
 
   /** A tenth more phones arrive, and only their second reports can be read. */
