@@ -29,6 +29,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Flows and dwell times](flows.md)
 - [Answering questions about flows, and the acceptance table](flow-answers.md)
 - [The privacy guarantee of flows](flows-privacy.md)
+- [Trails: a phone's legs come from its own sightings](flows-trails.md)
 - [A review of flows' privacy, and what they give the observer of a habit](flows-review.md)
 
 ## The trusted side
@@ -109,6 +110,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Declaring lost data a gap](declared-gaps.md)
 - [Reading two versions, and rules that change](rules-by-epoch.md)
 - [Version 5: formats that grow by parts](version-5.md)
+- [What cluster version 8 adds](version-8.md)
+- [Dropping outlines from the catalog](dropping-old-outlines.md)
 - [Upgrades that roll](rolling-upgrades.md)
 - [Backing up servers that are running](backups.md)
 - [Refilling a disk, and counting again after a region's loss](refill-and-restore.md)
@@ -149,6 +152,7 @@ of the time. [The manual](../README.md#docs) has today's.
 ## Running and measuring
 
 - [One loop for each node, and a small transport on it](one-loop-and-transport.md)
+- [One account of a proxy's memory](one-account-of-memory.md)
 - [Bounding memory by bytes, with a share for each client](bounding-memory.md)
 - [Running dozens of nodes on one machine](node-processes.md)
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
@@ -256,6 +260,31 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-61: an epoch waits for a starved standby's tables](bug-core-61-an-epoch-waits-for-a-starved-standby.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
+- [core-62: one stalled proxy refused a third of all reports as `future`](bug-core-62-a-stalled-proxy-says-future.md)
+- [core-63: a long carry ended after 128 epochs with no reports](bug-core-63-a-carry-ends-after-128-epochs.md)
+- [core-64: many parts stopped the counting, at an eighth of the stated limit](bug-core-64-many-parts-stop-the-counting.md)
+- [core-65: with a slow leader, slightly fast clocks wait over 15 s](bug-core-65-a-fast-clock-and-a-slow-leader.md)
+- [core-66: one ordinary key's boards ended a gateway](bug-core-66-boards-end-a-gateway.md)
+- [core-67: revoked keys filled the catalog for good](bug-core-67-the-catalog-fills-for-good.md)
+- [core-68: with the leader cut off from storage, a new place made every gateway unready](bug-core-68-only-the-leader-supplied-sheets.md)
+- [core-69: one flipped bit in a backup's sheet left a cluster that could not count](bug-core-69-a-lost-sheet-stops-counting.md)
+- [core-70: large questions got other keys' small counts refused](bug-core-70-large-sums-starve-small-counts.md)
+- [core-71: repair copied a segment that two servers held alike, unchecked](bug-core-71-repair-copies-unchecked.md)
+- [core-72: a flood that is faster than a gateway can refuse makes every key wait](bug-core-72-a-flood-outruns-refusals.md)
+- [core-74: a lost site ended a surviving proxy](bug-core-74-a-lost-site-ends-a-surviving-proxy.md)
+- [core-75: ids that kept changing ended every proxy](bug-core-75-changing-ids-end-every-proxy.md)
+- [core-76: after a site's loss, phones at rest are shed with room to spare](bug-core-76-phones-at-rest-are-shed-with-room-to-spare.md)
+- [core-77: on starved cores, one client's flood gets another feed's JSON refused](bug-core-77-a-flood-gets-another-feeds-json-refused.md)
+- [core-78: a day's flow tallies could fill the heap](bug-core-78-a-days-flow-tallies-fill-the-heap.md)
+- [core-79: a long grace ended every proxy](bug-core-79-a-long-grace-ends-every-proxy.md)
+- [core-80: a restart that `ok-to-stop` allowed dropped carried phones](bug-core-80-a-restart-drops-carried-phones.md)
+- [core-81: after a thin link, the next epoch waited for tables that were copied one at a time](bug-core-81-tables-were-copied-one-at-a-time.md)
+- [core-82: under a long grace, one mild overload shed for good](bug-core-82-a-long-grace-shed-for-good.md)
+- [core-84: a site's return, or a restart, sheds a load that fits](bug-core-84-a-return-or-restart-sheds.md)
+- [core-85: a stand-in can seal while one proxy alone has a table](bug-core-85-sealing-with-one-holder.md)
+- [core-86: a cold or busy gateway refuses counts](bug-core-86-a-cold-gateway-refuses-counts.md)
+- [core-87: late epochs at the largest loads](bug-core-87-late-epochs-at-the-largest-loads.md)
+- [core-88: in a backlog, the sealer gave up tables that were about to be rebuilt](bug-core-88-the-last-call-gave-up-a-table-at-hand.md)
 
 ### Feeds
 
@@ -315,6 +344,18 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
 - [feed-56: a feed that can't fetch a longer opt-out list loses other phones](bug-feed-56-a-feed-that-cannot-fetch-the-list.md)
 - [feed-57: a feed that had stalled took an old time](bug-feed-57-a-stalled-feed-takes-an-old-time.md)
+- [feed-58: one opt-out blocked other phones' reports for a whole carry](bug-feed-58-an-opt-out-blocks-other-phones.md)
+- [feed-59: a false offset that hides exactly one record loses it silently](bug-feed-59-an-offset-that-is-off-by-one.md)
+- [feed-60: one proxy's overlong opt-out list stops every feed](bug-feed-60-a-list-that-outgrows-the-feeds.md)
+- [feed-61: an event was placed at another network's cell](bug-feed-61-the-wrong-cell.md)
+- [feed-62: a plan was keyed by the wrong column](bug-feed-62-the-wrong-key-column.md)
+- [feed-63: a beam width of 0 pointed north, and two radios were one cell](bug-feed-63-beam-width-0-and-radios.md)
+- [feed-64: roamers made counts incomplete](bug-feed-64-roamers.md)
+- [feed-65: Apicurio's Protocol Buffers were all refused](bug-feed-65-apicurios-protocol-buffers.md)
+- [feed-66: a file that was wholly outside exited with 0](bug-feed-66-all-outside-exits-with-0.md)
+- [feed-67: in proto3, an operator's code of 00 was lost](bug-feed-67-operator-code-00.md)
+- [feed-68: another file's message is read by a lone schema](bug-feed-68-another-files-message.md)
+- [feed-69: stricter cell plans refuse some good files](bug-feed-69-stricter-plans-refuse-good-files.md)
 
 ### The operator's tools
 
@@ -380,6 +421,17 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-60: a feed can't connect after a restore](bug-ops-60-a-feed-cannot-connect-after-a-restore.md)
 - [ops-61: revoking the first operator locked the cluster's folder out](bug-ops-61-a-revoked-first-operator.md)
 - [ops-62: `status --check` did not read the sheets of places back](bug-ops-62-a-check-reads-no-sheets.md)
+- [ops-63: one source's 1,024 feeds locked out every other feed](bug-ops-63-many-feeds-lock-out-the-next.md)
+- [ops-64: a replay that outgrew the proxies stood still, and nothing said why](bug-ops-64-a-replay-stands-still.md)
+- [ops-65: `status --check` failed on a healthy cluster under load](bug-ops-65-healthy-links-were-called-slow.md)
+- [ops-66: an outline was dropped in silence](bug-ops-66-an-outline-is-dropped.md)
+- [ops-67: real files of zones were refused, or got their rows' numbers for ids](bug-ops-67-files-of-zones.md)
+- [ops-68: after a killed replay, `node remove` waits in silence](bug-ops-68-node-remove-waits-in-silence.md)
+- [ops-69: an interrupted `cert add` can't be rerun](bug-ops-69-cert-add-cannot-be-rerun.md)
+- [ops-70: `gap end-restore` stops at the first dead server](bug-ops-70-end-restore-stops-at-a-dead-server.md)
+- [ops-71: in a half-hour zone, flows can miss the next midnight](bug-ops-71-flows-miss-a-midnight.md)
+- [ops-72: a restarted proxy times the decisions that it only replays](bug-ops-72-replayed-decisions-are-timed.md)
+- [ops-73: `bench` outgrows its heap, the demo loses a port, and a heat map is slow](bug-ops-73-faults-of-the-benchmark-and-demo.md)
 
 ### Coverage
 
@@ -462,6 +514,20 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-92: short counts that more memory would show](bug-cover-92-short-counts-that-could-be-seen.md)
 - [cover-94: what awaited towns miss](bug-cover-94-what-awaited-towns-miss.md)
 - [cover-93: a small source's hole made ground outside its declared area `false`](bug-cover-93-a-guess-outside-a-declared-area.md)
+- [cover-99: a sound source read `lapsed` after heavy shedding](bug-cover-99-lapsed-after-shedding.md)
+- [cover-124: with a carry under an epoch, a pause reads `true`](bug-cover-124-a-pause-under-a-short-carry.md)
+- [cover-125, cover-126, cover-127: an invalid row loses what could be read of it](bug-cover-125-what-is-left-of-an-invalid-row.md)
+- [cover-128: a long hole in a recording is not missing](bug-cover-128-a-long-hole-in-a-recording.md)
+- [cover-129: a topic with several transactional producers is never complete](bug-cover-129-commit-markers-pass-for-lost-records.md)
+- [cover-130: after shedding, a healthy source is `fallen`](bug-cover-130-fallen-after-shedding.md)
+- [cover-131: timers and excuses let a short town read `true`](bug-cover-131-a-seen-lack-is-forgotten.md)
+- [cover-132: a doubt about a village holds for any area around it](bug-cover-132-a-doubt-has-no-size.md)
+- [cover-133: a loss has no `coverage` after lost tables or a surge](bug-cover-133-no-coverage-after-lost-tables.md)
+- [cover-134: an area that just crosses the edge of a loss is off by over 0.02](bug-cover-134-an-area-at-the-edge-of-a-loss.md)
+- [cover-135: phones that walk out of a dead feed's ground passed for a handover](bug-cover-135-phones-that-walk-out-pass-for-a-handover.md)
+- [cover-136 and cover-137: a stalled partition passed for replaced](bug-cover-136-a-stalled-partition-passes-for-replaced.md)
+- [cover-138: reading the carry again forgot the phones that were missing](bug-cover-138-a-reread-forgets-missing-phones.md)
+- [cover-139: under a long grace, an overlapping deploy reads `false`](bug-cover-139-a-deploy-under-a-long-grace.md)
 
 ### Leaks and ways in
 
@@ -502,6 +568,23 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-37: a power cut could take a gateway's whole audit log](bug-leak-37-a-power-cut-takes-the-audit-log.md)
 - [leak-38: a cell's point passes for a GPS fix](bug-leak-38-a-cells-point-passes-for-gps.md)
 - [leak-39: a number with two valid readings can be two phones](bug-leak-39-two-valid-readings-of-a-number.md)
+- [leak-40: a proxy that woke from a pause took phones that had opted out](bug-leak-40-a-paused-proxy-counts-opt-outs.md)
+- [leak-41: JSON counted listed phones while the proxies' lists differed](bug-leak-41-json-with-differing-lists.md)
+- [leak-42, leak-43: one phone shows in what is said of completeness](bug-leak-42-one-phone-shows-in-completeness.md)
+- [leak-44: one coarse phone shows in its square's share of doubted positions](bug-leak-44-one-coarse-phone-shows.md)
+- [leak-45: a restore lost the kind of id, and opted-out phones were counted](bug-leak-45-a-restore-loses-the-kind-of-id.md)
+- [leak-46: a restore undoes a revocation or an exclusion that is in no copy within reach](bug-leak-46-a-restore-undoes-unreached-records.md)
+- [leak-47: one phone removed about 200 of others' trips](bug-leak-47-one-phone-removed-others-trips.md)
+- [leak-48: faults let one phone change what others add to flows](bug-leak-48-faults-tie-phones-together.md)
+- [leak-49: flows help some observers](bug-leak-49-flows-help-some-observers.md)
+- [leak-50: turning flows on or off draws the noise anew](bug-leak-50-turning-flows-on-draws-anew.md)
+- [leak-51: one phone can decide whether a tile's spread is measured](bug-leak-51-the-last-tile-with-plots.md)
+- [leak-52: a cell with a tiny range passed for GPS](bug-leak-52-a-tiny-range-passes-for-gps.md)
+- [leak-53: a mast's point passes for GPS](bug-leak-53-a-masts-point-passes-for-gps.md)
+- [leak-54: each feed's first dozen phones at a cell's point pass for GPS](bug-leak-54-the-first-dozen-at-a-cells-point.md)
+- [leak-55: one phone can count as two](bug-leak-55-one-phone-as-two.md)
+- [leak-56: an answer's speed shows another key's questions](bug-leak-56-an-answers-speed.md)
+- [leak-57: the privacy study has not been run on today's code](bug-leak-57-the-privacy-study-is-old.md)
 
 ### Estimates, forecasts and the map
 
@@ -564,6 +647,18 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-72: each repeat of `usual` was charged in full](bug-est-72-usual-was-charged-again.md)
 - [est-73: a stopped sender's phones were both present and missing](bug-est-73-present-and-missing.md)
 - [est-74: flows missed short visits between reports](bug-est-74-short-visits-between-reports.md)
+- [est-75: a forecast goes flat, with a narrow range that misses](bug-est-75-a-forecast-goes-flat.md)
+- [est-76: the ration gave riders to a station that they only passed](bug-est-76-the-ration-moved-a-leg.md)
+- [est-77: a `min_stay` hid the trips that ended in a place](bug-est-77-min-stay-hid-trips.md)
+- [est-78: midnight, a first day or a redrawing gave riders the wrong station](bug-est-78-midnight-moved-a-leg.md)
+- [est-79: an outage shortened dwell times long afterwards](bug-est-79-an-outage-shortened-stays.md)
+- [est-80: a seated crowd arrived again](bug-est-80-a-seated-crowd-arrived-again.md)
+- [est-81: the range of arrivals left out rationed visits](bug-est-81-arrivals-left-out-the-ration.md)
+- [est-82: a missed last stop gives its leg to the stop before](bug-est-82-a-missed-stop-moves-a-leg.md)
+- [est-83: in people, a point's visitors were under its own peak](bug-est-83-a-point-in-people-was-under-its-peak.md)
+- [est-84: no bound allows for the legs that a ration drops](bug-est-84-no-bound-allows-for-the-ration.md)
+- [est-85: reports five minutes apart made travel times 52% too long](bug-est-85-seldom-reports-lengthened-trips.md)
+- [est-86: values that are far off, inside wide ranges](bug-est-86-values-far-off-in-wide-ranges.md)
 
 ### Alerts and the board
 
@@ -577,6 +672,21 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [api-8: a place's name passed to another place](bug-api-8-a-name-passes-to-another-place.md)
 - [api-9: counts fail as a gateway warms up](bug-api-9-counts-fail-as-a-gateway-warms-up.md)
 - [api-10: a peak in people across a change of scale](bug-api-10-a-peak-across-a-change-of-scale.md)
+- [api-11: no alert when a busy place loses its feed](bug-api-11-no-alert-when-a-busy-place-goes-blind.md)
+- [api-12: areas with one name give a false all-clear](bug-api-12-namesakes-give-an-all-clear.md)
+- [api-13: an exclusion gives a false all-clear](bug-api-13-an-exclusion-gives-an-all-clear.md)
+- [api-14: "No counts for a minute" comes late, or never](bug-api-14-no-counts-pages-late-or-never.md)
+- [api-15: a fast clock loses the all-clear](bug-api-15-a-fast-clock-loses-the-all-clear.md)
+- [api-16: Alertmanager is sent an all-clear only once](bug-api-16-an-all-clear-is-sent-once.md)
+- [api-17: a webhook's 404 exits with 2, and an underscore is not named](bug-api-17-the-webhooks-exit-code-and-host.md)
+- [api-18: the board's unit menu moves every limit](bug-api-18-the-unit-menu-moves-the-limits.md)
+- [api-19: a warning flickers while its place is withheld](bug-api-19-a-warning-flickers.md)
+- [api-20: in Flows, another time zone asks another question](bug-api-20-flows-change-with-the-time-zone.md)
+- [api-21: small faults of the page](bug-api-21-small-faults-of-the-page.md)
+- [api-27: a key with steps of 90 minutes got one hour's flows](bug-api-27-a-coarse-key-got-one-hour.md)
+- [api-28: flows get 410 up to 4 h 15 min before they expire](bug-api-28-flows-expire-early.md)
+- [api-29: a slow download is cut off after two minutes](bug-api-29-a-slow-download-is-cut.md)
+- [api-30: under a long grace and short epochs, a paused leader fails counts](bug-api-30-a-long-grace-leaves-no-time-for-a-failover.md)
 
 ### Tests and the release
 
@@ -608,3 +718,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-27: tests that can fail with no bug](bug-test-27-tests-that-fail-with-no-bug.md)
 - [test-28: the manual contradicts itself](bug-test-28-the-manual-contradicts-itself.md)
 - [test-29: three tests demanded too little](bug-test-29-three-tests-that-demand-too-little.md)
+- [test-30: checks were loosened for release 0.7.0](bug-test-30-checks-that-were-loosened.md)
+- [test-31: the record's check failed for two faults of its own](bug-test-31-two-faults-of-the-records-check.md)
+- [test-32: CI checks one load, and two harnesses that found bugs are gone](bug-test-32-one-load-and-lost-harnesses.md)
+- [test-33: no test holds eleven clauses of the judge](bug-test-33-clauses-that-no-test-holds.md)
+- [test-34: two checks see less than they seem to](bug-test-34-two-checks-that-see-too-little.md)
