@@ -159,7 +159,7 @@ The noise could be drawn through the slot, for the places that were busy at its 
 
 ## core-16a: a leap on thin links with few feeds
 
-**Fixed in virtual time.** A model's [run on separate machines](stalls-and-thin-links.md#what-is-left) found it: four feeds on links of 60 Mbit/s were never shed, fell 51 s behind, and lost reports.
+**Fixed.** A model's [run on separate machines](stalls-and-thin-links.md#what-is-left) found it: four feeds on links of 60 Mbit/s were never shed, fell 51 s behind, and lost reports.
 
 **The lost reports had not been acknowledged.** That run kept no verdicts, so this is from `ThinLinkLeapTest`, which has the real feeds and proxies. Before the fix, millions of reports were answered `late` or `unavailable`, and others were counted after up to 110 s.
 Every epoch stored at least as many phones as there were `counted` verdicts that named it. So P1 held, and *available* did not.
@@ -181,6 +181,8 @@ Every epoch stored at least as many phones as there were `counted` verdicts that
 
 At the full load one feed took 11.2 s. Work takes no time in these runs.
 
+**On real processes,** in one run with four feeds, a fifth of that load and a relay that gave each connection 1.5 MB/s, the leap took 14 to 23% of the phones, and no report was lost. Its second epoch took 16.9 s, and the others at most 13.4. The build before was not run so.
+
 **What failed.**
 
 - **The window alone.** With one feed at the full load, the window's queue emptied several times a second while the links were always full, and nothing was shed. So a queue on the links counts too, and gaps of 200 ms don't end it.
@@ -188,12 +190,13 @@ At the full load one feed took 11.2 s. Work takes no time in these runs.
   On thin links it filled them again every six epochs. In 16 epochs with twelve feeds it took 0.7 to 2.5 million phones and up to 16.4 s, where `LinkPace` took 0.7 to 1.5 million and 11.6 s. With four feeds it had four epochs over 15 s, for two. It did not cure the slow spell in a leap either. So `LinkPace` stays.
 - **Going by each batch's whole time** was only reasoned out. A batch waits for its slowest holder, so one thin link would shrink every proxy's window until no copy was late enough to go round it.
 
-**Cost.** Hosts so starved that over 1 MB of copies take 100 ms for most of a second now count as full links, in a leap or while shedding. That was not measured on real processes.
+**Cost.** Hosts so starved that over 1 MB of copies take 100 ms for most of a second now count as full links, in a leap or while shedding. In one real cold start and leap to 8 million phones, on four cores of a very busy machine, no queue was believed.
 
-**What is left (core-16e).** A later epoch's verdicts can still take up to 16.5 s. In the one case that was traced, resting standbys fetched their journals over the same full links for five seconds. `andItsFirstEpochsAreAlwaysInTime` is marked.
+**What is left (core-16e).** A later epoch's verdicts can still take up to 17 s. In the one case that was traced, resting standbys fetched their journals over the same full links for five seconds. `andItsFirstEpochsAreAlwaysInTime` is marked.
 
 ## core-16b: a first epoch that is shed though it fits
 
 **Partly fixed.** `NewPhones` ignored the floor of 100,000 reports that every other limit has, so a slow first scan cut even 80,000. It now has it (`FirstEpochTest`). The run that found this was not repeated.
+It is still easy to see on a busy machine. In one run each of 3 and then 8 million phones, 0.7.0 took 11, 69, 92, 95 and 98% of them, and this build 38, 100, 23, 60 and 100%. The log blames scans or memory, far under their limits.
 
 **What failed.** Giving `overruns` the tally's 2 s as well. `RandomLeapsTest` then failed 5 seeds of 40, for 2. `soIsOneThatTheTallyWouldFinishInTime` is marked.
