@@ -23,3 +23,8 @@ Dropping the grace for all feeds would make each change of the list block a 0.7.
 **Cost.** A proxy takes no batch while its file is missing, or its poll is half a second late. After a start or a long stall it waits for a heartbeat.
 
 **Left.** A feed that does not repack, and is itself behind, can have a phone counted for 3 s after the proxies have read the entry.
+
+**A regression, mended.** Another tester, also a model, restarted a proxy with a list of ten million phones, and killed a second while the first was reading. The first refused all reports until the dead one returned, and `status` said nothing.
+It waited for the list of every proxy that had answered since its start, but `ListCopies` forgets a proxy after 5 s of silence. Now such a proxy is not waited for, as one that died before the start never was.
+Its answer no longer counts towards the majority either, or the proxy could go on without the word of any voter that knows of the list. After 30 s of waiting, `status` says why.
+`aPeerThatDiesWhileAProxyReadsItsListDoesNotShutThatProxy` failed first. A first test of the status passed before the fix, on the message about a missing file, and was replaced.

@@ -145,6 +145,12 @@ public final class ListCopies {
     return copy != null && copy.currentAt >= moment;
   }
 
+  /** Whether a proxy has answered so lately that it has a say. */
+  public boolean hasSay(Node proxy) {
+    Copy copy = copies.get(proxy.name());
+    return copy != null && !isSilent(copy);
+  }
+
   /** Whether some proxy has a list, read or not. */
   public boolean anyList() {
     return copies.values().stream().anyMatch(copy -> copy.version != OptOutProtocol.NO_LIST);

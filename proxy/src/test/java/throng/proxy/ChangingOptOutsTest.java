@@ -74,9 +74,52 @@ class ChangingOptOutsTest {
   }
 
   @Test
-  void jsonLeavesOutThePhonesOfEveryProxysListAndNoOthers() throws IOException {
-    SimMachine<ProxyService> proxy = withAShorterList();
+  void aPeerThatDiesWhileAProxyReadsItsListDoesNotShutThatProxy() throws IOException {
+    SimMachine<ProxyService> proxy = restartedWithALongReading();
+    cluster.proxies.stream()
+        .filter(each -> !each.equals(proxy) && !each.name().equals(cluster.ledger.leader()))
+        .forEach(SimMachine::crash);
 
+    assertThat(copiesOfAListedPhoneAfterWaking(proxy, connected())).isZero();
+    cluster.world.runFor(10_000);
+    assertJsonLeavesOutOnlyTheListed(proxy);
+  }
+
+  @Test
+  void aProxyThatHasLongWaitedForTheOthersListsSaysSo() {
+    choose(file);
+    SimMachine<ProxyService> proxy = follower();
+    cluster.proxies.forEach(SimMachine::crash);
+    proxy.start();
+    cluster.world.runFor(35_000);
+    assertThat(proxy.service().status().problems())
+        .anyMatch(each -> each.contains("the other proxies' opt-out lists"));
+
+    cluster.proxies.stream().filter(each -> !each.isUp()).forEach(SimMachine::start);
+    cluster.world.runFor(5000);
+    assertThat(proxy.service().status().problems()).noneMatch(each -> each.contains("opt-out"));
+  }
+
+  /** It has heard both of the others, and has no list yet. */
+  private SimMachine<ProxyService> restartedWithALongReading() throws IOException {
+    listSome(file);
+    choose(file);
+    SimMachine<ProxyService> proxy = follower();
+    Path aside = Files.move(file, file.resolveSibling("aside.txt"));
+    proxy.restart();
+    proxy.delayWork(result -> Boolean.TRUE.equals(result) ? 8000 : 0);
+    cluster.world.runFor(2000);
+    proxy.delayWork(result -> 0);
+    Files.move(aside, file);
+    return proxy;
+  }
+
+  @Test
+  void jsonLeavesOutThePhonesOfEveryProxysListAndNoOthers() throws IOException {
+    assertJsonLeavesOutOnlyTheListed(withAShorterList());
+  }
+
+  private void assertJsonLeavesOutOnlyTheListed(SimMachine<ProxyService> proxy) {
     long now = cluster.world.nowMillis();
     String verdicts =
         new String(

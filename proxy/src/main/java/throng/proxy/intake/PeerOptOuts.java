@@ -22,6 +22,9 @@ final class PeerOptOuts {
   /** A new entry holds within this time. */
   private static final long STALL_MILLIS = 2000;
 
+  /** Longer than the longest list takes to read. */
+  private static final long USUAL_WAIT_MILLIS = 30_000;
+
   private final Loop loop;
   private final PeerClient peers;
   private final ListCopies copies;
@@ -32,6 +35,7 @@ final class PeerOptOuts {
 
   private long wokeAt;
   private boolean caughtUp;
+  private boolean hasOwn;
 
   PeerOptOuts(NodeContext context, PeerClient peers) {
     this.peers = peers;
@@ -57,6 +61,7 @@ final class PeerOptOuts {
                 copies.hear(proxy, answer.heartbeat().optOuts(), answer.askedAt());
               });
     }
+    hasOwn = own.isPresent();
     copies.have(own);
     copies.review();
     caughtUp = caughtUp || (hasHeardMostVoters() && hasEveryList());
@@ -77,24 +82,35 @@ final class PeerOptOuts {
       return Optional.of(
           "another proxy's opt-out list is too long for its heap; give it 1 GB for each ten million phones");
     }
-    return caughtUp || copies.failure().isEmpty()
-        ? Optional.empty()
-        : Optional.of("another proxy's opt-out list can't be fetched: " + copies.failure());
+    if (caughtUp) {
+      return Optional.empty();
+    }
+    if (!copies.failure().isEmpty()) {
+      return Optional.of("another proxy's opt-out list can't be fetched: " + copies.failure());
+    }
+    return (hasOwn || copies.anyList()) && loop.elapsedMillis() - wokeAt > USUAL_WAIT_MILLIS
+        ? Optional.of("it still waits for the other proxies' opt-out lists")
+        : Optional.empty();
   }
 
   /** One of them would know of a list that was chosen meanwhile. */
   private boolean hasHeardMostVoters() {
     List<Node> voters = peers.all().stream().filter(Node::voter).toList();
     long unheard =
-        peers.others().stream().filter(proxy -> proxy.voter() && askedAt(proxy) < wokeAt).count();
+        peers.others().stream().filter(proxy -> proxy.voter() && !isHeard(proxy)).count();
     return Quorum.reached(voters.size() - unheard, voters.size());
   }
 
   private boolean hasEveryList() {
     return !copies.anyList()
         || peers.others().stream()
-            .filter(proxy -> peers.up(proxy) || askedAt(proxy) >= wokeAt)
+            .filter(proxy -> peers.up(proxy) || isHeard(proxy))
             .allMatch(proxy -> copies.hasSince(proxy, wokeAt));
+  }
+
+  /** One that answered and then fell silent is not waited for, and makes no majority either. */
+  private boolean isHeard(Node proxy) {
+    return askedAt(proxy) >= wokeAt && copies.hasSay(proxy);
   }
 
   private long askedAt(Node proxy) {
