@@ -12,3 +12,8 @@ If none is, but the numbers start at 0 or 1, any such property refuses it. Refus
 **Tests.** In `ZoneFileTest`: `aZoneThatOnlyTouchesTheServiceAreaIsLeftOut` and `aRowsNumberIsNoIdBesideARealOne`.
 
 **Cost.** Such a file, added again, gives other ids than it did in 0.7.0.
+
+**A regression, mended.** Another tester, also a model, gave Features the official ids 15146 and 15147. A property `zone_population` or `postcode` replaced them, since a word of its name was an id's. Ids 1 and 2 beside `population` were refused.
+Now a measure is never a candidate, and a postcode is never chosen. Numbers that don't start at 0 or 1 give way only to a property whose whole name says that it is the zone's id, such as `GEOID` or `zone_id`. Any other code gets a note.
+Always keeping such numbers was rejected: one county's rows of a national table start anywhere. Both tests failed first: `anOfficialIdStandsBesideAMeasureOrAnotherThingsCode` and `aZonesOwnCodeIsItsIdInRowsFromTheMiddleOfATable`.
+Measures are known by English names, so `abitanti` beside ids 1 and 2 still refuses the file, with its name.

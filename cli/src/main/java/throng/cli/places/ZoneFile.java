@@ -101,7 +101,7 @@ public final class ZoneFile {
 
   private void draw() {
     List<JsonNode> unnamed = features.values().stream().filter(ZoneFile::isUnnamed).toList();
-    Optional<String> ofIds = ZoneIds.property(file, unnamed);
+    Optional<String> ofIds = ZoneIds.property(file, unnamed, notes);
     ofIds.ifPresent(name -> notes.accept("the zones' ids are their property '" + name + "'"));
     features.forEach((field, json) -> draw(field, json, ofIds));
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import throng.client.input.ReportField;
@@ -18,6 +19,16 @@ final class ZoneIds {
 
   private static final Pattern OF_ID =
       Pattern.compile("\\b(id|cod|code|key|taz|zone)\\b|(geo|zone|tile|taz|location)id|code$");
+
+  /** Plainly the zone's id, and not that of something in or around it. */
+  private static final Pattern OF_ZONES_ID =
+      Pattern.compile("((geo|zone|tile|taz|location) ?(id|code)|taz|zone) ?\\d*");
+
+  private static final Pattern OF_POSTCODE = Pattern.compile("\\b(post|postal|zip) ?code");
+  private static final Pattern OF_MEASURE =
+      Pattern.compile(
+          "(?!.*(id|cod|code|key)\\b).*\\b(pop|population|people|residents|inhabitants"
+              + "|households|jobs|count|total|density|area|length)\\d*\\b.*");
   private static final Pattern OF_ROW =
       Pattern.compile("(object|ogc |cartodb |row ?)? ?f?id( 1)?|gid|index");
 
@@ -27,7 +38,7 @@ final class ZoneIds {
    * The property that holds the ids; empty if the Features' own do. Throws an {@link
    * IllegalArgumentException} if that would be a guess.
    */
-  static Optional<String> property(Path file, List<JsonNode> features) {
+  static Optional<String> property(Path file, List<JsonNode> features, Consumer<String> notes) {
     List<String> own = features.stream().map(feature -> feature.path("id").asText()).toList();
     if (own.isEmpty() || !own.stream().allMatch(ROW_NUMBER.asMatchPredicate())) {
       return Optional.empty();
@@ -35,18 +46,31 @@ final class ZoneIds {
     List<String> distinct =
         ImmutableList.copyOf(features.get(0).path("properties").fieldNames()).stream()
             .filter(name -> !OF_ROW.matcher(words(name)).matches())
+            .filter(name -> !OF_MEASURE.matcher(words(name)).matches())
             .filter(name -> !name.matches("(?i)\\s*(group|region)\\s*"))
             .filter(name -> values(features, name).stream().distinct().count() == own.size())
             .toList();
-    List<String> named =
-        distinct.stream().filter(name -> OF_ID.matcher(words(name)).find()).toList();
-    if (named.stream().anyMatch(name -> values(features, name).equals(own))) {
+    List<String> codes =
+        distinct.stream()
+            .filter(name -> OF_ID.matcher(words(name)).find())
+            .filter(name -> !OF_POSTCODE.matcher(words(name)).find())
+            .toList();
+    if (codes.stream().anyMatch(name -> values(features, name).equals(own))) {
       return Optional.empty();
+    }
+    // Other numbers may be official, or of rows from the middle of a table.
+    boolean rows = countRows(own);
+    List<String> named =
+        codes.stream().filter(name -> rows || OF_ZONES_ID.matcher(words(name)).matches()).toList();
+    if (named.isEmpty() && !codes.isEmpty()) {
+      notes.accept(
+          "the zones' ids are the Features' own; to use %s, rename it to 'id'"
+              .formatted(String.join(" or ", codes)));
     }
     if (named.size() == 1) {
       return Optional.of(named.get(0));
     }
-    List<String> rivals = named.isEmpty() && countRows(own) ? distinct : named;
+    List<String> rivals = named.isEmpty() && rows ? distinct : named;
     checkArgument(
         rivals.isEmpty(),
         "%s: each Feature's id may be only its row's number. Rename the property that holds the zone's to 'id': it may be %s",

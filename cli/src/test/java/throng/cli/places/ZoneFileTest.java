@@ -116,10 +116,43 @@ class ZoneFileTest {
         .hasMessageEndingWith("it may be COMUNE");
   }
 
+  @Test
+  void anOfficialIdStandsBesideAMeasureOrAnotherThingsCode() throws IOException {
+    for (String name : List.of("zone_population", "postcode", "zip_code", "osm_id", "COMUNE")) {
+      assertThat(idsBeside(name, 15146)).as(name).containsExactly("15146", "15147");
+    }
+    for (String name : List.of("population", "zone_population", "POP2021", "area_ha")) {
+      assertThat(idsBeside(name, 1)).as(name).containsExactly("1", "2");
+    }
+    assertThatThrownBy(() -> idsBeside("postcode", 0)).hasMessageEndingWith("it may be postcode");
+  }
+
+  @Test
+  void aZonesOwnCodeIsItsIdInRowsFromTheMiddleOfATable() throws IOException {
+    for (String name : List.of("GEOID", "GEOID20", "zone_id", "TAZ", "tile_ID", "zone_code")) {
+      assertThat(idsBeside(name, 57)).as(name).containsExactly("20121", "20122");
+    }
+    assertThat(idsBeside("area_code", 0)).containsExactly("20121", "20122");
+    assertThat(idsBeside("COD_ACE", 57)).containsExactly("57", "58");
+    assertThat(notes).anyMatch(note -> note.contains("COD_ACE"));
+  }
+
+  private List<String> idsBeside(String property, int firstId) throws IOException {
+    return numbered(firstId, "'" + property + "': 20121", "'" + property + "': 20122")
+        .zones()
+        .stream()
+        .map(Zone::id)
+        .toList();
+  }
+
   private Zoning numbered(String first, String second) throws IOException {
+    return numbered(0, first, second);
+  }
+
+  private Zoning numbered(int from, String first, String second) throws IOException {
     return read(
-        zone(first, 10, 10.02).replaceFirst("\\{", "{'id': '0', "),
-        zone(second, 10.02, 10.04).replaceFirst("\\{", "{'id': '1', "));
+        zone(first, 10, 10.02).replaceFirst("\\{", "{'id': '" + from + "', "),
+        zone(second, 10.02, 10.04).replaceFirst("\\{", "{'id': '" + (from + 1) + "', "));
   }
 
   private Zoning read(String... features) throws IOException {
