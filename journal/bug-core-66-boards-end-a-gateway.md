@@ -35,3 +35,6 @@ But only 11 of the flood's requests were answered. Asked alone, a board as CSV a
 **Cost.** With the default heap, one key works on two boards of 100,000 places at a time, or on one such watch or scrape. A cache's reads take a lock. Its effect on a count's time was not measured.
 
 **Still outside the account.** The bytes of an item are an estimate. The forecasts' small caches and a scale's factors of places are bounded by their number of entries. A page of flows' blocks is bounded by its hours.
+
+**A regression: a long list was charged twice.** Another tester, also a model, listed 99,900 ids, and always got 429. The list took 16 MB of the key's share of 56 MB, and the text needs 46.
+The list is now charged to that share only while the board waits. Once it is under way, its own reservation covers the items. `aBoardUnderWayIsNotChargedTwiceForItsList` failed first.

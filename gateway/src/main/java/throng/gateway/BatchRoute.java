@@ -125,6 +125,8 @@ public final class BatchRoute implements RequestPipeline.Handler {
 
   private CompletableFuture<Response> workOut(
       Caller caller, Request request, Batch batch, Asking asking) {
+    // The batch's own reservation covers its items now, and the key's share is needed for the text.
+    Footprint.reserve(request.memory(), Footprint.ofKept(request.body()));
     BatchWriter writer = new BatchWriter(asking.format, batch.terms());
     BiFunction<Batch.Item, ItemAnswer, byte[]> write = (item, answer) -> writer.write(answer);
     Reservation held = request.memory().another();

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster.Reply;
+import throng.gateway.question.Footprint;
+import throng.net.MemoryBudget;
+import throng.net.http.Request;
 
 /** The first gateway has little memory, and the second has the usual. */
 class QuestionMemoryTest {
@@ -71,6 +74,34 @@ class QuestionMemoryTest {
       assertThat(gauge("cached_bytes") + gauge("pinned_bytes")).isLessThanOrEqualTo(LIMIT);
     }
     assertThat(gauge("cached_bytes")).isGreaterThan(LIMIT / 4.0);
+  }
+
+  @Test
+  void aBoardUnderWayIsNotChargedTwiceForItsList() {
+    Request first = request(KEY, "POST", "/v1/counts", board(5000, 0));
+    String text = cluster.world.await(cluster.send(1, first)).text();
+    // A key that is alone may have half of seven eighths.
+    MemoryBudget budget =
+        new MemoryBudget((Footprint.ofKept(first.body()) + text.length()) * 16 / 7);
+    Request again = request(KEY, "POST", "/v1/counts", board(5000, 0) + " ");
+
+    Reply reply =
+        cluster.world.await(
+            cluster.send(
+                1,
+                new Request(
+                    again.method(),
+                    again.path(),
+                    again.query(),
+                    again.headers(),
+                    again.body(),
+                    null,
+                    again.address(),
+                    budget.open("key"),
+                    again.early())));
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.text()).isEqualTo(text);
   }
 
   private static String board(int places, int epoch) {
