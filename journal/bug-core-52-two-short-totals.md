@@ -94,3 +94,22 @@ Storage names nobody, so a wrong total can only be traced to phones whose report
 | Seven too many | feed-57 counted reports an epoch early. The checker leaves such a report out of that epoch, so a phone with no other is one too many. | That run had feed-57. `ReportCheckTest.aReportThatIsCountedAnEpochEarlyMakesTheTotalTooLarge` shows the arithmetic, and no more. |
 
 `Sender` and `VerdictTracker` were read for a refusal of a row that a proxy may hold. A parcel is refused there only with no exposure left, and is otherwise `unknown`. The proxies' tables were not read.
+
+### Fifty minutes on two cores
+
+Two clusters shared two cores for 51 minutes, with two busy loops for half of that time, and eight for 20 s. In the first two rows, seed 5201 ran release 0.7.0, seed 5202 ran 2b1dbf16, and the others 75d76145.
+
+| Load | Seeds | Epochs | Wrong totals |
+|---|---|---|---|
+| `record.py --rough 0.5`, with `rate:follower:10+50` twice | 5201 to 5208 | 184 | None |
+| `FreshnessIT`'s two loads, as `chaos --scenario rush --epoch 10s --once-each` | 5201 to 5204 | 111 | None |
+| Its slow links, with the checker and its feeds paused seven times, for 2.2 and then 1.8 s. On 75d76145. | 5303, 5304 | 38 | None |
+| The same, on the commit before feed-57's fix | 5303, 5304 | 39 | None |
+
+- **Eleven epochs of the record were one to three phones under its model,** with no finding. The five that were traced each had such an `outside` report by JSON, as phone 23885 had in seed 5201.
+- With every verdict taken at its word, 179 of the 184 totals were exact. The other five were one to six over. Each had JSON bodies that were sent twice, whose first copies may have counted; that was not traced to phones.
+- No report of the record was `unavailable`, so the first suspected cause was again not reached.
+- The pauses did not bring feed-57 back on the old code, so the cause of the seven is still only reasoned. Three more runs, with pauses from the first epoch, ended before their faults.
+- Most runs broke promises of time, as starved ones do, and one read `false` for too long after its start. In all eight of the record, some reports took over 15 s during the thin link, nearly all by JSON. That was not tried on idle cores.
+
+**It stays open, with no marked test.**

@@ -8,7 +8,7 @@
 | The record excused a missing `coverage` after lost tables or a surge, and a `null` after a surge | All are findings. Their label names [cover-133](bug-cover-133-no-coverage-after-lost-tables.md), and the run exits with 1. |
 | `LossShapesTest` demanded that *no* area had a number after lost tables | It has 0.6.0's demand, marked for cover-133. A second test holds the same run to no whole or wrong answer. |
 | `RandomFeedsTest` excused every seed after lost tables, the sound town included | Only the four of 200 that then fail are excused, and only from having a number. |
-| The upgrade's check ran `source retire`, and so passed over [cover-123](bug-cover-123-an-exclusion-during-the-upgrade.md) | That step is gone. |
+| The upgrade's check ran `source retire`, and so passed over [cover-123](bug-cover-123-an-exclusion-during-the-upgrade.md) | That step is gone. With cover-123's fix, `live.py --ids uuid --seed 5` passed once, from 0.6.0. |
 | The record bounded the crowd's tiles by 250 phones either way | Now from what is stored to 179 more a tile, which is the most that can be held back. |
 | If the crowd's feed was ever killed, its reports could lack verdicts throughout | Only from three epochs before the kill until the cluster is well |
 
