@@ -528,6 +528,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-136 and cover-137: a stalled partition passed for replaced](bug-cover-136-a-stalled-partition-passes-for-replaced.md)
 - [cover-138: reading the carry again forgot the phones that were missing](bug-cover-138-a-reread-forgets-missing-phones.md)
 - [cover-139: under a long grace, an overlapping deploy reads `false`](bug-cover-139-a-deploy-under-a-long-grace.md)
+- [cover-140: opt-outs after a parcel was packed make its source incomplete](bug-cover-140-repacked-opt-outs-doubt-the-source.md)
+- [cover-141: a source that closes is missed though another has all its phones](bug-cover-141-a-spare-source-is-missed.md)
+- [cover-142: three kinds of invalid row have 1% each](bug-cover-142-three-kinds-of-invalid-row.md)
 
 ### Leaks and ways in
 
@@ -659,6 +662,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-84: no bound allows for the legs that a ration drops](bug-est-84-no-bound-allows-for-the-ration.md)
 - [est-85: reports five minutes apart made travel times 52% too long](bug-est-85-seldom-reports-lengthened-trips.md)
 - [est-86: values that are far off, inside wide ranges](bug-est-86-values-far-off-in-wide-ranges.md)
+- [est-87: a new place's first arrivals are taken for a seated crowd](bug-est-87-arrivals-at-a-new-place.md)
 
 ### Alerts and the board
 

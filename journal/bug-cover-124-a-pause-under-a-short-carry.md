@@ -16,6 +16,8 @@ All later ones seemed a surge, whose losses get no number. The usual number now 
 
 **What lost.** Holding every sender to the epoch's end, in place of its middle. A feed that lags by a second would then never vouch, and its phones that switch off would all count as missing. That was reasoned, and not run.
 
-**Test.** `ShortCarryTest`, with a pause early, late and across the end.
+**A regression, found by the next tester.** That second rule did just that: under 60 s epochs and the default carry, a feed that lagged a steady 3 s was `false` for good. The lag at the last epoch's end is now taken off the pause.
+
+**Test.** `ShortCarryTest`, with a pause early, late and across the end, and with a steady lag.
 
 **Cost.** None under a carry of an epoch or more. A pause of under 0.6 s beyond the usual is still not seen.

@@ -25,6 +25,8 @@ A row with a time outside `--from` and `--to` is no loss. A row whose columns ca
 A first form let phones that never had a position be 2% of their source, as those with no fix may. That was looser than the 1% of rows which it replaced, so it is 1%.
 
 **A regression, found by the next tester.** A row with no id and a swapped or half-unset position was placed outside, and so was no loss: a tenth of such rows read `true`. It now counts against its source.
+And invalid rows that shared an id were one missing phone, however many: a placeholder, or a time in the id's column. An id's second invalid row in an epoch now counts as a row with no id.
+So a phone that sends several invalid rows an epoch gives no `coverage`, as in 0.7.0. [A smaller case is open](bug-cover-142-three-kinds-of-invalid-row.md).
 
 **Tests.** `InvalidFirstRowsTest`, `UnsentRowsTest.inAFileThatIsSortedByPhoneEachEpochHasItsBadRows`, and `SourcesIT.aRowWithNoIdIsMissedWhereItIs` with the test after it.
 

@@ -46,6 +46,7 @@ final class ReportAccumulator {
   private final ExclusionFollower exclusions;
   private final OpenParcels parcels;
   private final Marks marks;
+  private final RepeatedPhones invalid = new RepeatedPhones();
 
   private final TreeMap<Long, Integer> unansweredParcels = new TreeMap<>();
   private OpenEpochs open = OpenEpochs.UNKNOWN;
@@ -151,6 +152,14 @@ final class ReportAccumulator {
   /** Enters a row whose position can't be believed, and marks its phone where it may be. */
   synchronized void addMisread(long phone, int latitude, int longitude, int word) {
     add(0, phone, PartAccounts.NEVER, latitude, longitude, word, true, true);
+  }
+
+  /**
+   * Whether an invalid row's id has had another in this epoch, and so may stand for many phones.
+   */
+  synchronized boolean repeatsInvalid(long phone) {
+    return invalid.repeats(
+        phone, Math.floorDiv(arrival(PartAccounts.NEVER), epochs.lengthMillis()));
   }
 
   /** Enters a row that names no phone, or can't be trusted to. */

@@ -79,6 +79,8 @@ final class ReportFilter {
       noteInvalid();
     } else if (optedOut.test(phone)) {
       noteAlive(row.timeMillis());
+    } else if (session.accumulator.repeatsInvalid(phone)) {
+      noteInvalid(new Remains(NO_PHONE, row.timeMillis(), lat, lon, row.accuracy()));
     } else if (!placed) {
       session.accumulator.addMisread(phone, Rows.NO_POSITION, Rows.NO_FIX, 0);
     } else if (use == PositionUse.WITHHELD) {

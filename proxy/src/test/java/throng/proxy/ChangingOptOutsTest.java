@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Verdict;
@@ -186,6 +187,22 @@ class ChangingOptOutsTest {
         .allMatch(each -> each.verdict == Verdict.COUNTED && each.epoch == epoch);
     assertThat(cluster.sources().get(0).failures())
         .noneMatch(each -> each.rule() == SourceRule.LOST);
+  }
+
+  @Test
+  void norDoesItDoubtTheSource() throws IOException {
+    aParcelThatWasPackedBeforeAnOptOutCostsNoOtherPhoneItsEpoch(180_000);
+
+    assertThat(cluster.sources().get(0).failures()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "cover-140: phones that opt out after their parcel was packed make its source silent")
+  void evenWithNoCarry() throws IOException {
+    aParcelThatWasPackedBeforeAnOptOutCostsNoOtherPhoneItsEpoch(0);
+
+    assertThat(cluster.sources().get(0).failures()).isEmpty();
   }
 
   @Test

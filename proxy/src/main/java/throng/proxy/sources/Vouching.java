@@ -57,7 +57,7 @@ final class Vouching {
     rhythm = last.rhythm().after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
     if (facts.carryMillis() < facts.epochMillis() && !source.declared().closed(last.id())) {
-      judgeLastPause(accounts);
+      judgeLastPause(accounts, last.rhythm());
     }
     lost = rhythm.doubtMillis() > last.rhythm().doubtMillis() ? SourceRule.HOLE : null;
     boolean paused = lost != null && (last.rhythm().known() || hadAnOutage());
@@ -81,10 +81,12 @@ final class Vouching {
 
   /**
    * Under so short a carry, a pause that has not ended yet has already cost this epoch its rows.
+   * The lag that its rows had as the last epoch ended is no pause.
    */
-  private void judgeLastPause(Accounts accounts) {
-    long pause =
-        facts.endMillis() - Math.max(newestMillis(), source.declared().newestTallied(accounts));
+  private void judgeLastPause(Accounts accounts, Rhythm before) {
+    long newest = Math.max(newestMillis(), source.declared().newestTallied(accounts));
+    long lag = Math.max(0, facts.endMillis() - facts.epochMillis() - before.newestMillis());
+    long pause = facts.endMillis() - newest - lag;
     if (wentOn
         && !shares()
         && rhythm.known()

@@ -37,6 +37,17 @@ class InvalidFirstRowsTest extends TwoTowns {
     assertThat(sinceEverywhere()).hasSizeGreaterThan(5).noneMatch(Scenario.Reading::whole);
   }
 
+  @Test
+  void rowsThatShareAPlaceholderIdAreNotOnePhone() {
+    west = town(Town.WEST, PHONES, cluster.feed("city"));
+    west.spoil = good -> new Report("unknown-0", good.timeMillis(), Double.NaN, Double.NaN, 0, 0);
+    west.spoiledPercent = 101;
+    east = town(Town.WEST + 1e-5, 9 * PHONES, west.feed);
+    run(90_000);
+
+    assertThat(sinceEverywhere()).hasSizeGreaterThan(5).noneMatch(Scenario.Reading::whole);
+  }
+
   /** A tenth more phones arrive, and only their second reports can be read. */
   @ParameterizedTest
   @CsvSource({"true, false, true", "true, true, false", "false, false, true", "false, true, true"})

@@ -2,8 +2,10 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
@@ -26,6 +28,20 @@ class ShortCarryTest extends TwoTowns {
 
     assertNoShortCountIsComplete(east);
     assertShortAndNumbered();
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void aSteadyLagIsNoPause() {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.02, 45.01), Long.MAX_VALUE, 9000));
+    build(cluster.feed("east"));
+    for (Town each : scenario.towns) {
+      each.periodMillis = 2000;
+      each.lagMillis = 3000;
+      each.churn = each.phones / 40;
+    }
+    run(120_000);
+
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
   }
 }
