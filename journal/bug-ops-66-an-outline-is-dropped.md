@@ -12,3 +12,5 @@ Printed bytes are refused under any name. Exclusions are read by the same code.
 **Cost.** A `geometry` that holds only the point, in an encoding that is not read, must be removed.
 
 **Left.** An unknown encoding under an unknown name still passes.
+
+**A regression, mended.** Another tester's `buffer_stop` of `no`, and `fare_boundary` with a few words, refused their files. Now a size needs a digit, and plain words are no outline. `wordsAreNoSizeAndNoOutline` failed first.

@@ -62,6 +62,10 @@ final class OutlineCell {
   private static final Pattern ONE_POINT =
       Pattern.compile("\\D{0,12}(\\d++([.,]\\d++)?\\D{0,12}){1,2}");
 
+  /** Text for people, which has no long or decimal number. */
+  private static final Pattern WORDS =
+      Pattern.compile("\\p{L}++(?:[ ,()'-]++(?:\\p{L}++|\\d{1,2}+)){2,30}[.)]?");
+
   /** A column that gives a place's size, by a name that is not read. */
   private static final Pattern OF_EXTENT =
       Pattern.compile(
@@ -114,11 +118,13 @@ final class OutlineCell {
       return false;
     }
     String name = String.join(" ", ReportField.words(column));
-    return OF_EXTENT.matcher(name).matches()
+    return (OF_EXTENT.matcher(name).matches() && cell.chars().anyMatch(Character::isDigit))
         || (OF_OUTLINE.matcher(name).find()
             && !ABOUT_OUTLINE.matcher(name).find()
             && (STUB.matcher(cell).find()
-                || (cell.length() >= FEWEST_CHARS && !ONE_POINT.matcher(cell).matches())));
+                || (cell.length() >= FEWEST_CHARS
+                    && !ONE_POINT.matcher(cell).matches()
+                    && !WORDS.matcher(cell).matches())));
   }
 
   private static Optional<JsonNode> inDegrees(Geometry shape, int srid) {

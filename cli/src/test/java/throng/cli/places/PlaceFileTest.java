@@ -418,6 +418,15 @@ class PlaceFileTest {
     assertThat(read(file)).hasSize(1);
   }
 
+  @Test
+  void wordsAreNoSizeAndNoOutline() throws Exception {
+    Path file = folder.resolve("stop.csv");
+    Files.writeString(
+        file,
+        "name,lat,lon,buffer_stop,fare_boundary\nQuay,45,10,no,Zones 1 and 2 and 3 (inner)\n");
+    assertThat(read(file)).hasSize(1);
+  }
+
   private Map<String, PlaceDefinition> read(Path file, String... options) throws IOException {
     return PlaceFile.read(
         file, CommandLine.populateCommand(new PlaceOptions(), options), PARAMETERS, known);
