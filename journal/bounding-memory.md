@@ -98,7 +98,7 @@ byte of its answer is sent, for its body, the reports that are parsed from it, t
 |---|---|---|
 | Questions being worked out | A quarter, and half of that for one key | They wait their turn |
 | The areas of requests under way, by the vertices that they really have | A 16th, and a quarter of that for one key | That key's next body waits to be read |
-| What questions hold between their steps, such as a board's items | A quarter, and half of that for one key | They wait their turn, for 15 s at most |
+| What questions hold between their steps, such as a board's items | A quarter, and half of that for one key. Scrapes and watches have an eighth more. | They wait their turn, and get 503 if that took over 15 s |
 | Those three, its places and all its caches together | [Five eighths](bug-core-66-boards-end-a-gateway.md) | The largest cache drops what it used longest ago. A question that would not fit even with no cache gets 503. |
 | Audit lines that wait to be written | A 32nd, up to 32 MiB, shared among keys | Lines are dropped, and counted |
 

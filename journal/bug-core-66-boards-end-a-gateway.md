@@ -38,3 +38,9 @@ But only 11 of the flood's requests were answered. Asked alone, a board as CSV a
 
 **A regression: a long list was charged twice.** Another tester, also a model, listed 99,900 ids, and always got 429. The list took 16 MB of the key's share of 56 MB, and the text needs 46.
 The list is now charged to that share only while the board waits. Once it is under way, its own reservation covers the items. `aBoardUnderWayIsNotChargedTwiceForItsList` failed first.
+
+**A regression: slow boards held up scrapes.** The same tester asked for boards of all places over ten minutes. One such board made its key's scrape wait 28 s, and then fail. Three made a third key's fail.
+A board holds 50 MB throughout, and a scrape or an alert's event needs 120, of 256 in all and 128 for a key. Now those two kinds, if they find that room taken, take turns for a further eighth of the heap, which boards never use.
+They are still pinned, and refused if the account has no room. `QuestionSchedulerTest.aScrapeWaitsForNoBoardButOnlyForOtherScrapes` failed first.
+Putting them first in the one queue lost, on paper, since a board that has started gives nothing back. Halving the boards' room would have let one key fill it.
+A board or a heat map can still wait behind slow boards, and [too long](bug-core-89-a-board-waits-past-its-limit.md).

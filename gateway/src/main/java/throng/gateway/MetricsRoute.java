@@ -36,6 +36,7 @@ public record MetricsRoute(StorageReaders readers, BatchExecutor batches)
 
   @Override
   public CompletableFuture<Response> handle(Caller caller, Request request) {
+    caller.monitors();
     return caller
         .read(request.body(), this::read)
         .thenCompose(

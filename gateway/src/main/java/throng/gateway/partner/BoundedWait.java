@@ -82,6 +82,10 @@ final class BoundedWait {
         });
   }
 
+  boolean hasRoom(String key, long lanes) {
+    return queue.hasRoom(key, lanes);
+  }
+
   int waiting(String key) {
     return queue.waiting(key);
   }

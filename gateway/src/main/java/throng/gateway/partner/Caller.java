@@ -20,6 +20,7 @@ public final class Caller {
   private final KeyGround ground;
   private final Extent extent = new Extent();
   private double cost;
+  private boolean monitors;
   private int items = 1;
   private @Nullable FairQueue dearItems;
   private @Nullable ScopeCheck scope;
@@ -89,7 +90,12 @@ public final class Caller {
   public <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> work) {
     return bytes <= Footprint.OF_ANY_REQUEST
         ? work.get()
-        : partners.scheduler().runWhole(key.hash(), bytes, work);
+        : partners.scheduler().runWhole(key.hash(), bytes, monitors, work);
+  }
+
+  /** It is a scrape or a watch's event, which no slow board may hold up. */
+  public void monitors() {
+    monitors = true;
   }
 
   /** Joins, off the loop and in its turn, texts of so many bytes that have been charged for. */

@@ -48,7 +48,7 @@ final class FairQueue {
         next.turn
             .thenCompose(now -> job.get())
             .whenComplete((value, failure) -> leave(share, weight));
-    if (waiting == 0 && fits(share, next)) {
+    if (waiting == 0 && fits(share, weight)) {
       start(share, next);
     } else {
       share.waiting.add(next);
@@ -56,6 +56,12 @@ final class FairQueue {
       dispatch();
     }
     return result;
+  }
+
+  /** Whether such a job would start at once. */
+  boolean hasRoom(String key, long wanted) {
+    Share share = shares.computeIfAbsent(key, name -> new Share());
+    return share.waiting.isEmpty() && fits(share, Math.min(wanted, lanesPerKey));
   }
 
   int waiting(String key) {
@@ -67,8 +73,8 @@ final class FairQueue {
     return waiting;
   }
 
-  private boolean fits(Share share, Waiting job) {
-    return running + job.weight <= lanes && share.running + job.weight <= lanesPerKey;
+  private boolean fits(Share share, long weight) {
+    return running + weight <= lanes && share.running + weight <= lanesPerKey;
   }
 
   private void start(Share share, Waiting job) {
@@ -93,7 +99,8 @@ final class FairQueue {
     while (waiting > 0) {
       Share next =
           shares.values().stream()
-              .filter(share -> !share.waiting.isEmpty() && fits(share, share.waiting.element()))
+              .filter(
+                  share -> !share.waiting.isEmpty() && fits(share, share.waiting.element().weight))
               .min(Comparator.comparingLong(share -> share.lastTurn))
               .orElse(null);
       if (next == null) {

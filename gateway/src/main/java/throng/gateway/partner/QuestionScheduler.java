@@ -44,6 +44,9 @@ public final class QuestionScheduler {
   /** For what questions hold between their steps, such as a board's items. One key may use half. */
   private static final long MAX_WHOLE_BYTES = MemoryBudget.partOfMemory(4);
 
+  /** For scrapes and watches' events that find that room taken: a board may hold it for minutes. */
+  private static final long SPARE_BYTES = MAX_WHOLE_BYTES / 2;
+
   /** For the shapes of all requests under way. One key may use a quarter. */
   private static final long MAX_SHAPE_BYTES = MemoryBudget.partOfMemory(16);
 
@@ -66,6 +69,7 @@ public final class QuestionScheduler {
   private final FairQueue threads;
 
   private final BoundedWait wholes;
+  private final BoundedWait spare;
   private final BoundedWait heavy;
   private final FairQueue memory = new FairQueue(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
 
@@ -78,6 +82,7 @@ public final class QuestionScheduler {
     this.heap = heap;
     wholes =
         new BoundedWait(loop::runningMillis, new FairQueue(MAX_WHOLE_BYTES, MAX_WHOLE_BYTES / 2));
+    spare = new BoundedWait(loop::runningMillis, new FairQueue(SPARE_BYTES, SPARE_BYTES));
     this.loop = loop;
     threads = new FairQueue(loop.workers() - 2, threadsPerKey(loop));
     repeats = new BoundedWait(loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, 1));
@@ -135,9 +140,13 @@ public final class QuestionScheduler {
   /**
    * Starts a question of many steps once there is room for the bytes that it holds throughout, or
    * throws a {@link Problem}. Its steps have a room of their own, so they never wait for it.
+   *
+   * @param monitors it is a scrape or a watch's event, which waits only for others of its kind
    */
-  <T> CompletableFuture<T> runWhole(String key, long bytes, Supplier<CompletableFuture<T>> job) {
-    return wholes.run(
+  <T> CompletableFuture<T> runWhole(
+      String key, long bytes, boolean monitors, Supplier<CompletableFuture<T>> job) {
+    BoundedWait room = monitors && !wholes.hasRoom(key, bytes) ? spare : wholes;
+    return room.run(
         key,
         bytes,
         () -> {

@@ -44,6 +44,7 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
 
   CompletableFuture<WatchEvent> make(
       Caller caller, Subscription asked, long epoch, ClientStates before) {
+    caller.monitors();
     return batches.holding(
         caller,
         asked.watch().batch(),

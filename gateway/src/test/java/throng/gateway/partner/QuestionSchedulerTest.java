@@ -7,14 +7,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster;
 import throng.gateway.memory.HeapAccount;
 import throng.model.ClockSource;
 import throng.model.Role;
+import throng.net.MemoryBudget;
 import throng.net.loop.Loop;
 import throng.testkit.World;
 
 class QuestionSchedulerTest {
+  private static final long WHOLE_SHARE = MemoryBudget.partOfMemory(8);
+
   private final World world = new GatewayCluster(1, ClockSource.FEED).world;
   private final Loop loop = world.client("questions", Role.GATEWAY).loop();
   private final QuestionScheduler scheduler =
@@ -43,6 +47,32 @@ class QuestionSchedulerTest {
 
     counted.complete("many");
     assertThat(large).map(world::await).containsOnly("many");
+  }
+
+  @Test
+  void aScrapeWaitsForNoBoardButOnlyForOtherScrapes() {
+    QuestionScheduler roomy = new QuestionScheduler(loop, new HeapAccount(loop, Long.MAX_VALUE));
+    CompletableFuture<String> scraped = new CompletableFuture<>();
+    roomy.runWhole("one", WHOLE_SHARE, false, () -> counted);
+    roomy.runWhole("another", WHOLE_SHARE, false, () -> counted);
+
+    CompletableFuture<String> own = roomy.runWhole("one", WHOLE_SHARE, true, () -> scraped);
+    CompletableFuture<String> third =
+        roomy.runWhole("third", WHOLE_SHARE, true, () -> CompletableFuture.completedFuture("few"));
+    assertThat(third).isNotDone();
+
+    scraped.complete("many");
+    assertThat(own).isCompletedWithValue("many");
+    assertThat(third).isCompletedWithValue("few");
+  }
+
+  @Test
+  @ExpectedToFail("core-89: a board that has waited too long is refused only when its turn comes")
+  void aBoardWaitsForRoomNoLongerThanItMay() {
+    scheduler.runWhole("key", WHOLE_SHARE, false, () -> counted);
+    CompletableFuture<String> next = scheduler.runWhole("key", WHOLE_SHARE, false, () -> counted);
+    world.runFor(20_000);
+    assertThat(next).isDone();
   }
 
   /** A cold gateway's loop can't count a city's questions alone, and would have to refuse some. */

@@ -22,7 +22,7 @@ final class PeerOptOuts {
   /** A new entry holds within this time. */
   private static final long STALL_MILLIS = 2000;
 
-  /** Longer than the longest list takes to read. */
+  /** A list of ten million phones takes some seconds to read. */
   private static final long USUAL_WAIT_MILLIS = 30_000;
 
   private final Loop loop;
