@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster.Reply;
 import throng.gateway.question.Footprint;
 import throng.net.MemoryBudget;
@@ -78,30 +79,46 @@ class QuestionMemoryTest {
 
   @Test
   void aBoardUnderWayIsNotChargedTwiceForItsList() {
-    Request first = request(KEY, "POST", "/v1/counts", board(5000, 0));
-    String text = cluster.world.await(cluster.send(1, first)).text();
-    // A key that is alone may have half of seven eighths.
-    MemoryBudget budget =
-        new MemoryBudget((Footprint.ofKept(first.body()) + text.length()) * 16 / 7);
-    Request again = request(KEY, "POST", "/v1/counts", board(5000, 0) + " ");
-
-    Reply reply =
-        cluster.world.await(
-            cluster.send(
-                1,
-                new Request(
-                    again.method(),
-                    again.path(),
-                    again.query(),
-                    again.headers(),
-                    again.body(),
-                    null,
-                    again.address(),
-                    budget.open("key"),
-                    again.early())));
+    String text = askRoomy().text();
+    Reply reply = askWithRoomFor(text, "/v1/counts");
 
     assertThat(reply.status()).isEqualTo(200);
     assertThat(reply.text()).isEqualTo(text);
+  }
+
+  @Test
+  @ExpectedToFail("core-91: a watch's list and its event together overfill the key's share")
+  void aWatchIsNotChargedTwiceForItsList() {
+    assertThat(askWithRoomFor(askRoomy().text(), "/v1/watch").status()).isNotEqualTo(429);
+  }
+
+  private Reply askRoomy() {
+    return cluster.world.await(cluster.send(1, request(KEY, "POST", "/v1/counts", longList())));
+  }
+
+  /** The space keeps an earlier answer from being given again. */
+  private Reply askWithRoomFor(String text, String path) {
+    Request plain = request(KEY, "POST", path, longList() + " ");
+    // A key that is alone may have half of seven eighths.
+    MemoryBudget budget =
+        new MemoryBudget((Footprint.ofKept(plain.body()) + text.length()) * 16 / 7);
+    return cluster.world.await(
+        cluster.send(
+            1,
+            new Request(
+                plain.method(),
+                plain.path(),
+                plain.query(),
+                plain.headers(),
+                plain.body(),
+                null,
+                plain.address(),
+                budget.open("key"),
+                plain.early())));
+  }
+
+  private static String longList() {
+    return "{'places':[%s]}".formatted(places(5000));
   }
 
   private static String board(int places, int epoch) {
