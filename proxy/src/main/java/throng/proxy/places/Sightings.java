@@ -76,9 +76,17 @@ public final class Sightings {
 
   /** Takes them in any order. */
   static final class Builder {
+    /** The sighting itself, and a visit in its phone's trail. */
+    private static final int BYTES_A_SIGHTING = 16 + 8;
+
+    private static final int BYTES_A_TRAIL = 40;
+
     private final boolean wanted;
     private final LongArrayList phones = new LongArrayList();
     private final LongArrayList records = new LongArrayList();
+
+    /** How many phones have been sighted. A step gives each one's sightings together. */
+    private long trails;
 
     Builder(boolean wanted) {
       this.wanted = wanted;
@@ -99,9 +107,15 @@ public final class Sightings {
 
     private void add(long phone, long record) {
       if (wanted) {
+        trails += phones.isEmpty() || phones.topLong() != phone ? 1 : 0;
         phones.add(phone);
         records.add(record);
       }
+    }
+
+    /** The most that they will add to the heap, with the trails that flows make of them. */
+    long addedBytes() {
+      return (long) phones.size() * BYTES_A_SIGHTING + trails * BYTES_A_TRAIL;
     }
 
     /** Empties this. */

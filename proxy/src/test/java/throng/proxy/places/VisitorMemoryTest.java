@@ -8,9 +8,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Epochs;
 import throng.model.Role;
 import throng.net.rpc.Frames;
+import throng.proxy.memory.MemoryAccount;
 
 class VisitorMemoryTest {
   private static final int PHONES = 20_000;
@@ -41,14 +44,51 @@ class VisitorMemoryTest {
     assertThat(visits.heapBytes()).isEqualTo(passing(1).heapBytes());
   }
 
-  /** After all phones have been in each of so many places, for an epoch. */
-  private static Watched passing(int places) {
-    PlaceIndex index =
+  /** A proxy tallies half of its reports, or all of them while the other holder is away. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0.5"})
+  void aFullEpochOfPhonesThatComeToThreeNestedPlacesFitsTheHeap(boolean flows, double tallied) {
+    MemoryAccount account = new MemoryAccount(12 << 20);
+    PlaceIndex nested =
         new PlaceIndex(
             new Epochs(10_000),
-            IntStream.rangeClosed(1, PLACES)
-                .mapToObj(id -> place(id, id * APART_METRES, id * APART_METRES + 200, 0))
-                .toList());
+            IntStream.rangeClosed(1, 3).mapToObj(id -> place(id, 0, id * 200, 0)).toList());
+    Visits.Step step = Visits.NONE.step(1, nested, 0, flows);
+    step.startCounting();
+    int phones = (int) ((double) account.reports() * tallied);
+    IntStream.range(0, phones).forEach(phone -> come(step, phone, 100));
+
+    account.addToHeap(step.addedBytes());
+    assertThat(account.fitsHeap()).isTrue();
+    assertThat(step.finish().tally().present(1)).isEqualTo(phones);
+  }
+
+  /** Proxies that reserved nothing for such a load ran out of heap. */
+  @Test
+  void aPhoneAloneInItsPlaceIsChargedForItsCountsAndItsTrail() {
+    Visits.Step step = Visits.NONE.step(1, row(), 0, /* sighting= */ true);
+    step.startCounting();
+    IntStream.rangeClosed(1, PLACES).forEach(id -> come(step, id, id * APART_METRES + 100));
+
+    assertThat(step.addedBytes()).isGreaterThanOrEqualTo(PLACES * 144L);
+  }
+
+  private static void come(Visits.Step step, long phone, int metres) {
+    long[] words = {WatchedPhone.unwatched(phone), 0, 0, 0};
+    step.see(words, 0, units(metres), 0, /* moving= */ false, /* fresh= */ true, /* near= */ true);
+  }
+
+  private static PlaceIndex row() {
+    return new PlaceIndex(
+        new Epochs(10_000),
+        IntStream.rangeClosed(1, PLACES)
+            .mapToObj(id -> place(id, id * APART_METRES, id * APART_METRES + 200, 0))
+            .toList());
+  }
+
+  /** After all phones have been in each of so many places, for an epoch. */
+  private static Watched passing(int places) {
+    PlaceIndex index = row();
     Watched visits = Watched.NONE;
     for (int id = 1; id <= places; id++) {
       Watched.Step step = visits.step(id, index, 0);
