@@ -13,3 +13,12 @@
 **On real processes.** No proxy exited in the tester's script, and every epoch was countable within 3.9 s. Nor did one with heaps of 512 MB at 60% of the limit. Each is one run.
 
 **Cost.** An epoch whose tally does not fit sheds more than it must.
+
+## The fix shed a load within the limits
+
+A new tester, also a model, found this (core-90) before any release had it. With 161 places in three nested levels and no flows, a replay at 70% of the limit had 703,864 of 1,691,142 rows refused. Release 0.7.0 counts them all.
+
+The fix reserved 144 bytes of heap for every change of a visit: a record, a sighting, a trail and two rows of counts. That is right for a phone alone in its place, with flows, which was the load that had crashed. But a row is a place's, a trail is a phone's, and only flows have sightings or trails.
+Now each is counted for itself: 32 bytes a record, twice each row, 24 a sighting and 40 a trail. A phone alone in its place takes 152, and one in three crowded places takes 96 where it took 432.
+
+`VisitorMemoryTest` has both ends, and its nested places failed first, with and without flows. The tester's replay now counts every row. Before the cluster has version 8 there are no sightings, so nothing is reserved for flows' open visits, as in 0.7.0.

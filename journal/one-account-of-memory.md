@@ -51,7 +51,7 @@ To raise them, make those costs smaller or the account larger. A load that is wo
 
 ## The heap
 
-Visitors and flows may keep a quarter of the heap, and the places' counts in each shard now count towards it. A tally reserves 144 bytes for each change of a visit, of what is left of a half.
+Visitors and flows may keep a quarter of the heap, and the places' counts in each shard now count towards it. A tally reserves [what its visits add](bug-core-75-changing-ids-end-every-proxy.md#the-fix-shed-a-load-within-the-limits), of what is left of a half.
 The first fix had none of this. With proxies of 256 MB, 20,000 places, flows, and new ids at three times the limit, two of three then ran out of heap. A histogram showed a million trails, and counts by shard and place that each scan kept twice.
 
 That run also showed that shedding did not shrink such tables. A place goes on watching a phone at rest for as long as it is shed, so its entry stayed. From cluster version 8, crowded tables stop watching the phones that they drop.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
 import throng.model.Role;
@@ -70,6 +71,19 @@ class BusyLinksTest {
 
     assertThat(problems(cluster, fault))
         .allSatisfy(look -> assertThat(look).contains("has slow links to " + thin));
+  }
+
+  @Test
+  @ExpectedToFail("ops-74: status is well when all links are equally thin")
+  void itIsNotWellWhenNoLinkHasRoom() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    long twiceCopied = 2L * PHONES * Rows.BYTES / 10 / 3;
+    for (int one = 0; one < 3; one++) {
+      cluster.world.throttle(
+          cluster.proxies.get(one).name(), cluster.proxies.get((one + 1) % 3).name(), twiceCopied);
+    }
+
+    assertThat(problems(cluster, () -> {})).noneMatch(List::isEmpty);
   }
 
   @Test
