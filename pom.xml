@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>throng</groupId>
   <artifactId>throng</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Throng</name>
   <description>Counts people in an area without learning where anyone is.</description>

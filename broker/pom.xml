@@ -4,7 +4,7 @@
   <parent>
     <groupId>throng</groupId>
     <artifactId>throng</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>throng-broker</artifactId>
   <description>Starts a real Kafka broker, and tests the reader against it. Not shipped.</description>

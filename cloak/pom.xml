@@ -4,7 +4,7 @@
   <parent>
     <groupId>throng</groupId>
     <artifactId>throng</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>throng-cloak</artifactId>
   <description>Trusted: tallies in, cloaked objects out. No I/O.</description>

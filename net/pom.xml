@@ -4,7 +4,7 @@
   <parent>
     <groupId>throng</groupId>
     <artifactId>throng</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>throng-net</artifactId>
   <description>Event loops, calls over mutual TLS, HTTP, settings and metrics.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>throng</groupId>
     <artifactId>throng</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>throng-rivals</artifactId>
   <description>The accuracy and privacy studies, and benchmarks against other indexes and databases. Built and tested, not shipped.</description>
