@@ -285,6 +285,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-86: a cold or busy gateway refuses counts](bug-core-86-a-cold-gateway-refuses-counts.md)
 - [core-87: late epochs at the largest loads](bug-core-87-late-epochs-at-the-largest-loads.md)
 - [core-88: in a backlog, the sealer gave up tables that were about to be rebuilt](bug-core-88-the-last-call-gave-up-a-table-at-hand.md)
+- [core-89: a board waits past its limit, and is then refused](bug-core-89-a-board-waits-past-its-limit.md)
+- [core-91: a watch of 99,900 listed places is refused](bug-core-91-a-watch-of-a-long-list-is-refused.md)
 
 ### Feeds
 
@@ -432,6 +434,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-71: in a half-hour zone, flows can miss the next midnight](bug-ops-71-flows-miss-a-midnight.md)
 - [ops-72: a restarted proxy times the decisions that it only replays](bug-ops-72-replayed-decisions-are-timed.md)
 - [ops-73: `bench` outgrows its heap, the demo loses a port, and a heat map is slow](bug-ops-73-faults-of-the-benchmark-and-demo.md)
+- [ops-74: equally thin links pass `status --check`](bug-ops-74-equally-thin-links-pass-the-check.md)
+- [ops-74: `status --check` passes when all links are equally thin](bug-ops-74-equally-thin-links-pass.md)
 
 ### Coverage
 
