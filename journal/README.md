@@ -435,7 +435,6 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-72: a restarted proxy times the decisions that it only replays](bug-ops-72-replayed-decisions-are-timed.md)
 - [ops-73: `bench` outgrows its heap, the demo loses a port, and a heat map is slow](bug-ops-73-faults-of-the-benchmark-and-demo.md)
 - [ops-74: equally thin links pass `status --check`](bug-ops-74-equally-thin-links-pass-the-check.md)
-- [ops-74: `status --check` passes when all links are equally thin](bug-ops-74-equally-thin-links-pass.md)
 
 ### Coverage
 

@@ -34,3 +34,5 @@ Two tests had used a row with no position as one that nobody can trace. `UnseenL
 
 **Cost.** A bad row is parsed twice. A replay keeps its waiting bad rows in up to a sixteenth of the heap, and beyond that only counts them.
 After rows with neither phone nor position, `complete` returns up to a carry later than it did.
+
+**A review** by that tester found `RunsTest`'s mirror looser than it was: it no longer demands `refused` for rows that name their phone and have no position. Such phones are now missed one by one, which `InvalidFirstRowsTest` checks.

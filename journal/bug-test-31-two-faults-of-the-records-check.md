@@ -30,3 +30,5 @@ Unlike `chaos`, it looks only at the area's own phones, so it still demands a nu
 `plant.py` has that last error too.
 
 **So that run still exits with 1.** The 0.7.0 entry took the tile's missing number for the checker's fault too, but it is promised: a killed feed's successor has lacked those phones for a minute, and no more. That is [cover-132](bug-cover-132-a-doubt-has-no-size.md)'s.
+
+**The review.** A model that did not write the change read it. V7 is sound. C19 is looser than it was, but matches P3; its excuse for a lost ledger covers a whole run, which is wider than it need be.
