@@ -287,6 +287,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-88: in a backlog, the sealer gave up tables that were about to be rebuilt](bug-core-88-the-last-call-gave-up-a-table-at-hand.md)
 - [core-89: a board waits past its limit, and is then refused](bug-core-89-a-board-waits-past-its-limit.md)
 - [core-91: a watch of 99,900 listed places is refused](bug-core-91-a-watch-of-a-long-list-is-refused.md)
+- [core-92: a spell in which all links are thin sheds six epochs, and makes none timely](bug-core-92-a-thin-spell-sheds-six-epochs.md)
 
 ### Feeds
 

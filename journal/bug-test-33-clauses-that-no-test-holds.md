@@ -7,3 +7,5 @@
 - `chaos` [missed two planted bugs](second-review-of-the-last-senders-rule.md#the-planted-bugs) in the judge until their runs had a longer carry, or more phones. So its default load would miss them too.
 
 **The fix to make.** A scenario for each clause, or else its removal, and a checked run with enough phones for a standby to rest.
+
+A model's review found one more. `FullTablesTest.tablesThatFillTheMemoryLeaveRoomForReports` gives the tables' size to a method that now reads it from the account of memory, so it no longer tries full tables.
