@@ -22,3 +22,6 @@ The fix reserved 144 bytes of heap for every change of a visit: a record, a sigh
 Now each is counted for itself: 32 bytes a record, twice each row, 24 a sighting and 40 a trail. A phone alone in its place takes 152, and one in three crowded places takes 96 where it took 432.
 
 `VisitorMemoryTest` has both ends, and its nested places failed first, with and without flows. The tester's replay now counts every row. Before the cluster has version 8 there are no sightings, so nothing is reserved for flows' open visits, as in 0.7.0.
+
+The crash's load was run again for 80 s: proxies of 256 MB, 20,000 flow places, and new ids at three times the limit. No proxy exited, but the margin is thinner: of each proxy's last 20 full collections, the worst left 217 MB of 243, against 182 with the flat charge.
+With the 161 nested places as flow places it was 214 MB. Each is one run on a busy machine, and the two with 20,000 places were started differently.
