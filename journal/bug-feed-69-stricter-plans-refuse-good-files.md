@@ -7,9 +7,10 @@
 | A plan with `district`, `coverage_type` or `opening_date` | The name looked like a range or a beam width. | A name that ends in a word such as `type` or `date` is no measure. |
 | The radio `3GPP-E-UTRAN-FDD` | It begins with "3G". | The name after `3GPP-` counts. |
 | `5G NSA`, on its LTE cell | It was taken for NR. | It names no radio. |
-| An ECGI, for a plan that has areas | The id had to give every part. | It may leave the area out, after a whole network. |
+| An ECGI, for a plan that has areas | The id had to give every part. | It may leave the area out, after a whole network, for a row that has none. |
 
 `CellNamesTest` has these cases, and they failed first.
+The first mend let such an id find a row of any area. The next tester showed that `222-1-10-`, a CGI with no cell, was then placed at cell 10 of another area, in silence.
 
 **Still open,** each with a message, and each settled by `--column`:
 

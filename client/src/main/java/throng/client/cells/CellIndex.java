@@ -101,19 +101,25 @@ final class CellIndex {
   private Name name(String id, String area, long network, String radio) {
     if (!parts.isEmpty() && CellIds.groups(id) > mostGroups) {
       String[] groups = CellIds.split(id.strip(), parts.size());
-      boolean whole = !groups[parts.size()].isEmpty();
-      if (whole || (areaMayBeLeftOut && !part(groups, PlanColumn.AREA).isEmpty())) {
-        id = whole ? groups[parts.size()] : part(groups, PlanColumn.AREA);
-        area = whole ? part(groups, PlanColumn.AREA) : area;
-        network =
-            Network.isPlmn(part(groups, PlanColumn.PLMN))
-                ? Network.ofPlmn(groups[0], radio)
-                : Network.of(part(groups, PlanColumn.MCC), part(groups, PlanColumn.NET), radio);
+      String last = part(groups, PlanColumn.AREA);
+      if (!groups[parts.size()].isEmpty()) {
+        id = groups[parts.size()];
+        area = last;
+        network = network(groups, radio);
+      } else if (areaMayBeLeftOut && !last.isEmpty() && id.strip().endsWith(last)) {
+        // It may also be an area with no cell, so it finds only a row that has no area.
+        return new Name(last, "", network(groups, radio), CellIds.key(ANY_AREA, last));
       }
     }
     return hasAreas && CellIds.isGiven(area)
         ? new Name(id, area, network, CellIds.key(CellIds.add(CellIds.START, area), id))
         : new Name(id, "", network, CellIds.key(id));
+  }
+
+  private long network(String[] groups, String radio) {
+    return Network.isPlmn(part(groups, PlanColumn.PLMN))
+        ? Network.ofPlmn(groups[0], radio)
+        : Network.of(part(groups, PlanColumn.MCC), part(groups, PlanColumn.NET), radio);
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -67,6 +67,9 @@ class CellNamesTest {
           rat,cell | 5G NSA,8 | at 13.0
           rat,cell | ,222-1-5 | at 17.0
           rat,cell | ,208-1-5 | not in the plan
+          rat,cell | ,222-1-8 | not in the plan
+          rat,cell | ,222-1-8- | not in the plan
+          rat,cell | ,222-1-5- | not in the plan
           mcc,net,area,cell | 222,1,10,7 | give its [radio, mcc, net, area]
           tac,cell | 22,9 | at 15.0
           tac,cell | 21,9 | several places
