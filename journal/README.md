@@ -54,6 +54,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The upgrade to 0.7.0, its fixture and its archive](upgrade-to-0.7.0.md)
 - [Release 0.7.0, timed against 0.6.0 and the first version](timings-of-0.7.0.md)
 - [The scripts of known bugs, run on 0.7.0](scripts-of-known-bugs-on-0.7.0.md)
+- [What the first fixes of 0.8.0 cost](cost-of-0.8.0.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [The scripts of 0.5.0's bugs, run on 0.6.0](scripts-of-known-bugs-on-0.6.0.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)

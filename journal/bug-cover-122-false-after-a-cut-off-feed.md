@@ -43,3 +43,6 @@ A model reviewed the rule, and ran the real `Judgement` on the full-size load's 
 Outside a source's declared area, its missing phones make an area `false` only by their share.
 
 **Afterwards,** `chaos --seed 41102 --proxies 5` passed, in its one run. `PatchStudy` was not run, since its observer reads no lapsed phones.
+
+`chaos --seed 41202 --full-size` ran twice. The first run shared its cores with some thirty tests, had none to spare for 137 s, and never got going: it failed for availability and P2, and had no complete count to check.
+The second, at 32dc8382 on twenty free cores, passed: 13 faults and 13,029 answers, and the slowest report took 12.6 s.
