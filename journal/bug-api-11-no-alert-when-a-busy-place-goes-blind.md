@@ -16,3 +16,5 @@ A change of it is an event. The pager sends its alert again, with a `repeat`, wh
 `aFeedThatDiesInACrowdGivesNoAllClear` now also demands the event that says so. `PagerTest` has `oneDeadFeedDoesNotHideAnother`, and seeded runs through all states, with restarts; those were written with the fix.
 
 **Cost.** A client may get an `above` event twice in a row.
+
+The tester's script passed on the fix, on real processes.

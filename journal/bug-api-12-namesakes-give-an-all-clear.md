@@ -12,3 +12,5 @@ Batches keep their ids, since closed answers keep their bytes. The pager adds th
 **Tests.** `DebouncedWatchTest.areasThatShareAnIdAreToldApart`, which failed before, and `PagerTest.anAllClearIsNotTakenForANamesakes`.
 
 **Cost.** None.
+
+The tester's script passed on the fix, on real processes.

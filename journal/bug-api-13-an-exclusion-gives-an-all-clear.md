@@ -16,3 +16,5 @@ A whole count of too few now ends the alert, with a text that says so and is no 
 **Tests.** `PagerTest.anExclusionIsNoAllClearAndTheNextCrowdStillPages`, and `whateverHappensOnlyAWholeCountClearsAndAllBlindnessAlerts`. They were written with the fix.
 
 **Cost.** Such a place's alert stays open. Alertmanager knows an alert by its labels, so it pages for the later crowds only at its `repeat_interval`.
+
+The tester's script passed on the fix, on real processes.

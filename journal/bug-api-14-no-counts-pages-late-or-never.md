@@ -10,3 +10,5 @@ Where events come over 30 s apart, as with a key's long steps, it waits for two 
 **Tests.** `PagerTest.theMinuteBeginsWithTheLastCountsAndNotWithTheBreak`, `butAnHourBetweenAKeysStepsIsNoSilence` and `aRefusedWatchSaysSoOnceHoweverOftenItIsRestarted`, written with the fix.
 
 **Cost.** One short-lived thread for each attempt.
+
+The tester's script passed on the fix, on real processes.

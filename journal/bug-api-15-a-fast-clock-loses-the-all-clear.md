@@ -14,3 +14,5 @@ A change of options also changed the label `watch`, so an open alert's all-clear
 **Tests.** `WebhookTest.alertmanagerGetsTimesByItsOwnClock`, from two days slow to two days fast, and `PagerTest.otherOptionsKeepTheLabelOfAlertsThatAreOpen`. They were written with the fix.
 
 **Cost.** None.
+
+The tester's script passed on the fix, on real processes.

@@ -9,3 +9,5 @@
 **Test.** `PagerTest.anAllClearIsRepeatedForAWhileAcrossARestartButNotOverANewAlert`, written with the fix.
 
 **Cost.** A slightly longer reminder.
+
+The tester's script passed on the fix, on real processes.

@@ -9,3 +9,5 @@
 **Tests.** `WebhookTest.aRefusalEndsIt` and `anUnderscoreInTheHostIsNamed`, written with the fix.
 
 **Cost.** None. Such a host still can't be used by that name.
+
+The tester's script passed on the fix, on real processes.

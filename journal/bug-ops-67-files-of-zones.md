@@ -17,3 +17,5 @@ If none is, but the numbers start at 0 or 1, any such property refuses it. Refus
 Now a measure is never a candidate, and a postcode is never chosen. Numbers that don't start at 0 or 1 give way only to a property whose whole name says that it is the zone's id, such as `GEOID` or `zone_id`. Any other code gets a note.
 Always keeping such numbers was rejected: one county's rows of a national table start anywhere. Both tests failed first: `anOfficialIdStandsBesideAMeasureOrAnotherThingsCode` and `aZonesOwnCodeIsItsIdInRowsFromTheMiddleOfATable`.
 Measures are known by English names, so `abitanti` beside ids 1 and 2 still refuses the file, with its name.
+
+**A lead,** from the tester of that mend: zones with the ids 0 and 1, beside `area_name` or `area_number`, keep those row numbers with no note.
