@@ -37,7 +37,6 @@ It starts from the scan's counts, so it has no blocks, places or flows. The mani
 ## What is left
 
 - A sender's own counts are exact where they are the total that a noisy count is compared with, and where they are most of all phones. They say that a phone was on, as the total does, and not where.
-- [leak-51](bug-leak-51-the-last-tile-with-plots.md) is open.
 
 ## Cost
 

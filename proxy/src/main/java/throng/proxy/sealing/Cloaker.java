@@ -217,6 +217,7 @@ public final class Cloaker {
       if (task.takeBack()) {
         cloaked = cloaked.takeBack(grid, rules.k());
       }
+      present.addReleased(grid, cloaked.objects());
       byte[] block =
           new Block(task.terms().epoch(), partition, cloaked.objects()).encode(rules.k());
       blocks.add(

@@ -153,6 +153,7 @@ final class Drill {
                         Collections.nCopies(3, new CellTally(bytes)),
                         (cell, motion, users) ->
                             present.add(grid, cell, Doubt.isStill(motion), users));
+                present.addReleased(grid, cloaked.objects());
                 new Block(epoch, partition, cloaked.objects()).encode(rules.k());
               }
             });

@@ -7,19 +7,19 @@ import com.google.common.collect.Comparators;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import throng.model.CloakedObjects;
 import throng.model.Completeness;
 import throng.model.Grid;
 
 /**
- * Phones by tile, and how they lie within the fullest tiles. A <em>plot</em> is a sixteenth of a
- * tile, and a <em>spot</em> a quarter of a plot. A phone counts in its plot, and with all of its
- * tile's that are in the same corner of theirs. So 20 counts tell any two spots apart.
+ * Phones by tile, and how they lie within some tiles. A <em>plot</em> is a sixteenth of a tile, and
+ * a <em>spot</em> a quarter of a plot. A phone counts in its plot, and with all of its tile's that
+ * are in the same corner of theirs. So 20 counts tell any two spots apart.
  *
  * @param byPlot only the still phones, since a mover that falls silent has soon left its plot
  */
@@ -85,34 +85,13 @@ public record PlotCounts(
     return phones;
   }
 
-  /** Only those of as many tiles as an epoch can list, so that no message grows with the map. */
-  public static TileCounts ofFullest(TileCounts byPlot) {
-    Int2IntOpenHashMap byTile = new Int2IntOpenHashMap();
-    for (int i = 0; i < byPlot.tiles().length; i++) {
-      byTile.addTo(byPlot.tiles()[i] >> KEY_SHIFT, byPlot.counts()[i]);
-    }
-    if (byTile.size() <= Completeness.MAX_TILES) {
-      return byPlot;
-    }
-    IntSet fullest = fullest(TileCounts.of(byTile));
-    return byPlot.only(key -> fullest.contains(key >> KEY_SHIFT));
-  }
-
-  private static IntSet fullest(TileCounts byTile) {
-    IntSet tiles = new IntOpenHashSet();
-    IntStream.range(0, byTile.tiles().length)
-        .boxed()
-        .collect(
-            Comparators.greatest(
-                Completeness.MAX_TILES, Comparator.comparingInt(at -> byTile.counts()[at])))
-        .forEach(at -> tiles.add(byTile.tiles()[at]));
-    return tiles;
-  }
-
   /** Adds phones up. It is quickest if each tile's come together. */
   public static final class Builder {
     /** For each tile, the still phones in each plot and corner, and then all its phones. */
     private final Int2ObjectMap<int[]> counts = new Int2ObjectOpenHashMap<>();
+
+    /** For each tile, the weight of its objects. */
+    private final Int2IntOpenHashMap released = new Int2IntOpenHashMap();
 
     private int lastTile = TileCounts.NO_TILE;
     private int[] ofLastTile = {};
@@ -132,15 +111,37 @@ public record PlotCounts(
       }
     }
 
+    /** Notes what storage is told of some tiles. */
+    public void addReleased(Grid grid, CloakedObjects objects) {
+      for (int i = 0; i < objects.size(); i++) {
+        released.addTo(grid.tile(objects.region(i)), objects.weight(i));
+      }
+    }
+
+    /**
+     * With the plots of as many tiles as an epoch can list, the heaviest as they were released. A
+     * rank by exact counts would let one phone decide which tile is the last.
+     */
     public PlotCounts build() {
+      Comparator<Integer> byWeight =
+          Comparator.comparingInt((Integer tile) -> released.get(tile.intValue()))
+              .thenComparing(Comparator.reverseOrder());
+      return withPlotsOf(
+          released.keySet().stream()
+              .collect(Comparators.greatest(Completeness.MAX_TILES, byWeight)));
+    }
+
+    /** With the plots of some tiles. */
+    public PlotCounts withPlotsOf(Collection<Integer> plotted) {
       int[] tiles = counts.keySet().toIntArray();
       Arrays.sort(tiles);
       TileCounts byTile =
           new TileCounts(
               tiles, IntStream.of(tiles).map(each -> counts.get(each)[COUNTS]).toArray());
       int[] keys =
-          fullest(byTile)
-              .intStream()
+          plotted.stream()
+              .mapToInt(Integer::intValue)
+              .filter(counts::containsKey)
               .sorted()
               .flatMap(tile -> IntStream.range(0, COUNTS).map(at -> tile << KEY_SHIFT | at))
               .filter(key -> count(key) != 0)

@@ -17,7 +17,8 @@ import java.util.function.Function;
  * @param ranOut where the phones were that ran out in this epoch, of senders in no doubt
  * @param marked where the {@linkplain SenderCount#marked marked} phones were
  * @param outByPlot the marked and the unvouched missing phones that were still, by {@linkplain
- *     PlotCounts#byPlot plot}
+ *     PlotCounts#byPlot plot}. No tile is left out, since a scan has only exact counts to choose
+ *     by.
  * @param nameless where the last carry's rows were that name no phone
  * @param lapsed where the {@linkplain SenderCount#lapsed lapsed} phones were, but for those of
  *     {@linkplain Doubts#isRetired retired} senders
@@ -89,7 +90,7 @@ public record ScanCounts(
         Ground.byGroup(some.stream().flatMap(each -> each.grounds.stream()).toList()),
         tiles(some, ScanCounts::ranOut),
         tiles(some, ScanCounts::marked),
-        PlotCounts.ofFullest(tiles(some, ScanCounts::outByPlot)),
+        tiles(some, ScanCounts::outByPlot),
         tiles(some, ScanCounts::nameless),
         tiles(some, ScanCounts::lapsed),
         tiles(some, ScanCounts::unplaced),

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,17 +162,20 @@ class EvenLossTest {
   private double error(PatchCover cover, double loss, long secret) {
     PlotCounts.Builder counted = new PlotCounts.Builder();
     PlotCounts.Builder missing = new PlotCounts.Builder();
+    Set<Integer> tiles = new HashSet<>();
     int stored = 0;
     int asked = 0;
     int left = 0;
     for (Phone phone : phones) {
       boolean lost = !phone.spared && random.nextDouble() < loss;
       (lost ? missing : counted).add(GRID, phone.cell, phone.still, 1);
+      tiles.add(GRID.tileOfCell(phone.cell));
       stored += lost ? 0 : 1;
       asked += phone.asked ? 1 : 0;
       left += phone.asked && !lost ? 1 : 0;
     }
-    Completeness said = judge(counted.build(), missing.build(), stored, secret);
+    Completeness said =
+        judge(counted.withPlotsOf(tiles), missing.withPlotsOf(tiles), stored, secret);
     return Math.abs(cover.coverage(said, 1).share() - (double) left / asked);
   }
 

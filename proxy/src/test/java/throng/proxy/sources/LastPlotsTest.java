@@ -5,15 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Shedding;
 import throng.cloak.Holdback;
 import throng.model.Bounds;
 import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Completeness;
 import throng.model.Grid;
@@ -22,7 +24,7 @@ import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.TileCounts;
 
-/** More tiles lack phones than the proxies keep plots for, and the first is at the cut. */
+/** More tiles have phones than an epoch can list, and the first is at the cut. */
 class LastPlotsTest {
   private static final int LACKING = 400;
 
@@ -31,12 +33,35 @@ class LastPlotsTest {
   private final Grid grid = parameters.grid(parameters.initialRules());
 
   @Test
-  @ExpectedToFail(
-      value = "leak-51: one missing phone can decide whether a tile's spread is measured",
-      withExceptions = AssertionError.class)
   void onePhoneSeldomChangesItsSpread() {
     assertThat(IntStream.range(0, 10).filter(at -> spread(at, LACKING) != spread(at, LACKING + 1)))
         .hasSizeLessThan(4);
+  }
+
+  @Test
+  void whichTilesHavePlotsDependsOnlyOnWhatIsReleased() {
+    assertThat(plotted(399, 400))
+        .hasSize(Completeness.MAX_TILES)
+        .isEqualTo(plotted(400, 399))
+        .isEqualTo(plotted(401, 400));
+  }
+
+  /** The first tile and the last release the same, and less than the others. */
+  private Set<Integer> plotted(int inFirst, int inLast) {
+    PlotCounts.Builder counts = new PlotCounts.Builder();
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    for (int tile = 0; tile <= Completeness.MAX_TILES; tile++) {
+      long cell = (long) tile << (2 * grid.topLevel());
+      int phones = tile == 0 ? inFirst : tile == Completeness.MAX_TILES ? inLast : 500;
+      counts.add(grid, cell, true, phones);
+      objects.add(CloakedObjects.key(grid.region(tile, 0, 0), 0), phones < 500 ? 300 : 400);
+    }
+    counts.addReleased(grid, objects.build());
+    List<TileCounts> byPlot = List.of(counts.build().byPlot());
+    return IntStream.rangeClosed(0, Completeness.MAX_TILES)
+        .filter(tile -> PlotCounts.within(byPlot, tile)[0] > 0)
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   /** The last tile lacks one phone fewer when the first lacks one more. */
@@ -65,22 +90,24 @@ class LastPlotsTest {
             Shedding.ALL,
             false,
             List.of(),
-            new ScanCounts(
-                Map.of(),
-                List.of(),
-                List.of(),
-                none,
-                TileCounts.of(marked),
-                PlotCounts.ofFullest(TileCounts.of(markedByPlot)),
-                none,
-                none,
-                none,
-                none,
-                none,
-                none,
-                0,
-                0,
-                false),
+            ScanCounts.sum(
+                List.of(
+                    new ScanCounts(
+                        Map.of(),
+                        List.of(),
+                        List.of(),
+                        none,
+                        TileCounts.of(marked),
+                        TileCounts.of(markedByPlot),
+                        none,
+                        none,
+                        none,
+                        none,
+                        none,
+                        none,
+                        0,
+                        0,
+                        false))),
             Map.of(),
             TileCounts.of(present),
             List.of(byPlot),
