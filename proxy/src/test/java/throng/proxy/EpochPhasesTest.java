@@ -6,7 +6,6 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.model.ClockSource;
 import throng.proxy.metrics.EpochPhases.Phase;
@@ -40,7 +39,6 @@ class EpochPhasesTest {
   }
 
   @Test
-  @ExpectedToFail("ops-72: a restarted proxy times the decisions that it only replays")
   void aDecisionThatIsReplayedIsNotTimed() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     World world = cluster.world;

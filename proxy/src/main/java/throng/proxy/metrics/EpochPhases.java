@@ -61,6 +61,7 @@ public final class EpochPhases {
   private final Loop loop;
   private final Epochs epochs;
   private final boolean timed;
+  private final long startMillis;
   private final Gauge seconds;
   private final Map<Phase, Long> newest = new EnumMap<>(Phase.class);
 
@@ -68,6 +69,7 @@ public final class EpochPhases {
     loop = context.loop();
     epochs = context.settings().parameters().epochs();
     timed = context.settings().parameters().clock() == ClockSource.WALL;
+    startMillis = loop.wallMillis();
     seconds =
         Gauge.builder()
             .name("throng_epoch_phase_seconds")
@@ -76,9 +78,14 @@ public final class EpochPhases {
             .register(context.metrics());
   }
 
-  /** Notes a phase as finished now. One that is done in pieces ends with its last. */
+  /**
+   * Notes a phase as finished now. One that is done in pieces ends with its last. An epoch that
+   * ended before this proxy started is not timed, since the ledger may only be replaying it.
+   */
   public void finished(Phase phase, long epoch) {
-    if (!timed || epoch < newest.getOrDefault(phase, epoch)) {
+    if (!timed
+        || epochs.endMillis(epoch) < startMillis
+        || epoch < newest.getOrDefault(phase, epoch)) {
       return;
     }
     long millis = loop.wallMillis() - epochs.endMillis(epoch);
