@@ -24,7 +24,7 @@ Other messages were read for the same mistake. A feed's due rows grow with laten
 
 **Cost.** A feed keeps every open epoch's accounts, where it kept 8,192. Feeds of 0.7.0, and any feed before `upgrade finish`, send as before.
 
-## The busy parts: open
+## The busy parts
 
 The tester's script, with all nodes and feeds on three shared cores, and proxies of 2 GB:
 
@@ -36,7 +36,9 @@ The tester's script, with all nodes and feeds on three shared cores, and proxies
 | 64, beside a test run on the same cores | 65,536 | 38.7 s, and shed | 1.9 |
 
 Each part that has rows is a sender, which every scan sums, the sealer judges, and every decision keeps, at 409 bytes. A ledger's entry has at most 48 MiB. So by that arithmetic no epoch is decided beyond about 120,000 busy parts, on any machine.
-The stated limit is 262,144. `FeedMessagesTest.theMostSourcesOfTheMostBusyPartsFitADecision` is marked.
+The stated limit is 262,144.
+
+From version 8, a source's senders are `PackedSenders`: varints, each a step from the sender before. `FeedMessagesTest.theMostSourcesOfTheMostBusyPartsFitADecision` was marked, and passes.
 
 A profile at 65,536 has no one hot spot: scans took 27% of the samples, judging 21%, decoding CBOR 12%, and the ledger 12%. Summing senders' counts took 7%, and the doubts' digest 5%. Those two were mended after the runs above.
 

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -119,7 +118,6 @@ class FeedMessagesTest {
   }
 
   @Test
-  @ExpectedToFail("core-64: each decision holds every busy part, so the most sources don't fit one")
   void theMostSourcesOfTheMostBusyPartsFitADecision() {
     runSendingThroughAllParts(readerOfAllParts(), 8);
 

@@ -483,7 +483,7 @@ final class SourceJudge {
                 ? before.phones()
                 : subject.heldPhones(),
             failures.stream().distinct().toList(),
-            kept,
+            facts.inVersion(Build.VERSION_8) ? PackedSenders.of(kept) : kept,
             rhythm,
             new Marks(
                 heard,

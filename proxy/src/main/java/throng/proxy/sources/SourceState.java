@@ -1,6 +1,8 @@
 package throng.proxy.sources;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.model.SourceNames;
@@ -24,7 +26,9 @@ public record SourceState(
     boolean listed,
     long phones,
     List<Failure> failures,
-    List<Sender> senders,
+    @JsonSerialize(using = PackedSenders.Serializer.class)
+        @JsonDeserialize(using = PackedSenders.Deserializer.class)
+        List<Sender> senders,
     @Nullable Rhythm rhythm,
     Marks marks,
     Turnover turnover,
@@ -106,13 +110,18 @@ public record SourceState(
 
   /** With its recording at an end. */
   SourceState ended() {
+    List<Sender> closed = senders.stream().map(Sender::asClosed).toList();
+    return with(senders instanceof PackedSenders ? PackedSenders.of(closed) : closed);
+  }
+
+  SourceState with(List<Sender> others) {
     return new SourceState(
         name,
         certificate,
         listed,
         phones,
         failures,
-        senders.stream().map(Sender::asClosed).toList(),
+        others,
         rhythm,
         marks,
         turnover,
