@@ -162,7 +162,10 @@ class LargeServiceAreaTest {
         Segment segment =
             Segment.of(area.frame(), history.compact(new Segment.Origin(Digest.NONE, 2)));
         segment.count(area, compacted);
-        assertThat(segment.blocks(NOW, 1)).toIterable().containsExactly(block);
+        assertThat(segment.encodedBlocks())
+            .toIterable()
+            .singleElement()
+            .satisfies(held -> assertThat(Block.decode(held.bytes())).isEqualTo(block));
       }
     }
     assertThat(IndexSamples.rows(live)).isEqualTo(IndexSamples.rows(expected));

@@ -20,18 +20,45 @@ public record Block(long epoch, int partition, CloakedObjects objects) {
 
   /** The bytes that it has in some version: a manifest names a block by their digest. */
   public byte[] encode(int k, int version) {
-    Output out = new Output().signed(epoch).unsigned(partition).unsigned(k);
-    out.unsigned(objects.size());
-    long last = -1;
-    for (int i = 0; i < objects.size(); i++) {
-      if (objects.weight(i) % k != 0) {
+    int[] groups = objects.weights().toArray();
+    for (int i = 0; i < groups.length; i++) {
+      if (groups[i] % k != 0) {
         throw new IllegalArgumentException("a weight is not a multiple of k");
       }
-      long key = objects.keys().get(i);
-      out.unsigned(key - last - 1).unsigned(objects.weight(i) / k - 1L);
-      last = key;
+      groups[i] /= k;
     }
-    return FORMAT.wrap(out.toByteArray(), version);
+    return new Encoder(partition, k, version)
+        .encode(epoch, objects.keys().toArray(), groups, groups.length);
+  }
+
+  /** Encodes one partition's blocks from plain arrays, one after another, on one thread. */
+  public static final class Encoder {
+    private final int partition;
+    private final int k;
+    private final int version;
+    private final Output out = new Output();
+    private long[] numbers = {};
+
+    public Encoder(int partition, int k, int version) {
+      this.partition = partition;
+      this.k = k;
+      this.version = version;
+    }
+
+    /** Takes the first {@code size} objects' rising keys, and their weights divided by k. */
+    public byte[] encode(long epoch, long[] keys, int[] groups, int size) {
+      long[] pairs = numbers.length < 2 * size ? new long[2 * keys.length] : numbers;
+      numbers = pairs;
+      long last = -1;
+      for (int i = 0; i < size; i++) {
+        pairs[2 * i] = keys[i] - last - 1;
+        pairs[2 * i + 1] = groups[i] - 1L;
+        last = keys[i];
+      }
+      out.clear();
+      out.signed(epoch).unsigned(partition).unsigned(k).unsigned(size).unsigned(pairs, 2 * size);
+      return FORMAT.wrap(out.toByteArray(), version);
+    }
   }
 
   /** The k that a block was encoded with. */

@@ -14,12 +14,33 @@ public final class Output {
     if (value >>> 14 != 0) {
       return longUnsigned(value);
     }
-    // Most numbers take one byte or two, and a branch between those could not be predicted.
-    int second = (0x7f - (int) value) >>> 31;
-    bytes[size] = (byte) ((int) value | second << 7);
-    bytes[size + 1] = (byte) (value >>> 7);
-    size += 1 + second;
+    size = putShort(bytes, size, (int) value);
     return this;
+  }
+
+  /** Writes the first so many numbers. With no optimizing compiler, a call for each is dear. */
+  public Output unsigned(long[] values, int count) {
+    for (int i = 0; i < count; ) {
+      reserve(2 * (count - i));
+      byte[] into = bytes;
+      int at = size;
+      for (; i < count && values[i] >>> 14 == 0; i++) {
+        at = putShort(into, at, (int) values[i]);
+      }
+      size = at;
+      if (i < count) {
+        unsigned(values[i++]);
+      }
+    }
+    return this;
+  }
+
+  /** Most numbers take one byte or two, and a branch between those could not be predicted. */
+  private static int putShort(byte[] into, int at, int value) {
+    int second = (0x7f - value) >>> 31;
+    into[at++] = (byte) (value | second << 7);
+    into[at] = (byte) (value >>> 7);
+    return at + second;
   }
 
   private Output longUnsigned(long value) {

@@ -1,6 +1,7 @@
 package throng.index.history;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -10,60 +11,128 @@ import throng.index.series.PackedTable;
 import throng.index.series.Series;
 import throng.index.series.TileRollup;
 import throng.model.Block;
-import throng.model.CloakedObjects;
+import throng.model.FormatException;
 
-/** Turns a segment's series back into blocks, by stepping through all of them side by side. */
-final class BlockIterator extends AbstractIterator<Block> {
-  private final int partition;
+/**
+ * Turns a segment's series back into the bytes of its blocks. Every compaction and repair does so
+ * for whole segments, with no optimizing compiler, so its loops are flat and make no calls.
+ */
+final class BlockIterator extends AbstractIterator<Segment.EncodedBlock> {
+  /** The changes of so many entries and slots fit a core's cache. */
+  private static final int MAX_CHANGES = 1 << 17;
+
   private final long[] epochs;
-  private final KeyedTable tiles;
-  private final PackedTable[] details;
   private final LongPredicate wanted;
-  private final TileRollup rollup;
-  private final Series.Reader[][] readers;
-  private final int[][] values;
+  private final Block.Encoder encoder;
+  private final int mostGroups;
+
+  // By entry, tile after tile.
+  private final Series.Reader[] readers;
+  private final long[] keys;
+  private final int[] holders;
+  private final int[] groups;
+
+  /** A row for each slot up to {@link #readEnd}, with a spare column for what nothing holds. */
+  private int[] changes = {};
+
+  private int readFirst;
+  private int readEnd;
   private int slot;
+
+  // The objects of one block.
+  private final long[] presentKeys;
+  private final int[] presentGroups;
 
   BlockIterator(
       ReferenceFrame frame,
-      int partition,
+      Block.Encoder encoder,
       long[] epochs,
       KeyedTable tiles,
       PackedTable[] details,
       LongPredicate wanted) {
-    this.partition = partition;
     this.epochs = epochs;
-    this.tiles = tiles;
-    this.details = details;
     this.wanted = wanted;
-    rollup = new TileRollup(frame);
-    readers = new Series.Reader[details.length][];
-    values = new int[details.length][];
+    this.encoder = encoder;
+    mostGroups = Integer.MAX_VALUE / frame.k();
+    int entries = Arrays.stream(details).mapToInt(PackedTable::size).sum();
+    readers = new Series.Reader[entries];
+    keys = new long[entries];
+    holders = new int[entries];
+    groups = new int[entries];
+    presentKeys = new long[entries];
+    presentGroups = new int[entries];
+    TileRollup rollup = new TileRollup(frame);
+    int first = 0;
     for (int tile = 0; tile < details.length; tile++) {
-      values[tile] = new int[details[tile].size()];
-      readers[tile] = new Series.Reader[details[tile].size()];
-      Arrays.setAll(readers[tile], details[tile]::reader);
+      PackedTable table = details[tile];
+      for (int entry = 0; entry < table.size(); entry++) {
+        int holder = table.find(rollup.holder(table.key(entry)));
+        readers[first + entry] = table.reader(entry);
+        keys[first + entry] = rollup.objectKey(tiles.key(tile), table.key(entry));
+        holders[first + entry] = holder < 0 ? entries : first + holder;
+      }
+      first += table.size();
     }
   }
 
   @Override
-  protected @Nullable Block computeNext() {
+  protected Segment.@Nullable EncodedBlock computeNext() {
     while (slot < epochs.length && !wanted.test(epochs[slot])) {
       slot++;
     }
     if (slot == epochs.length) {
       return endOfData();
     }
-    CloakedObjects.Builder objects = new CloakedObjects.Builder();
-    for (int tile = 0; tile < details.length; tile++) {
-      for (int entry = 0; entry < values[tile].length; entry++) {
-        Series.Reader series = readers[tile][entry];
-        while (series.next(slot + 1)) {
-          values[tile][entry] += series.change();
-        }
-      }
-      rollup.restore(tiles.key(tile), details[tile], values[tile], objects);
+    if (slot >= readEnd) {
+      readChanges();
     }
-    return new Block(epochs[slot++], partition, objects.build());
+    int size = applyChanges();
+    long epoch = epochs[slot++];
+    return new Segment.EncodedBlock(epoch, encoder.encode(epoch, presentKeys, presentGroups, size));
+  }
+
+  /** Those of some wanted slots in a row. The first also gets those of the slots passed over. */
+  private void readChanges() {
+    int width = groups.length + 1;
+    int most = slot + Ints.constrainToRange(MAX_CHANGES / width, 1, epochs.length - slot);
+    readFirst = slot;
+    readEnd = slot + 1;
+    while (readEnd < most && wanted.test(epochs[readEnd])) {
+      readEnd++;
+    }
+    int size = (readEnd - readFirst) * width;
+    if (changes.length < size) {
+      changes = new int[size];
+    }
+    for (int entry = 0; entry < readers.length; entry++) {
+      readers[entry].transfer(readFirst, readEnd, changes, width, holders[entry], entry);
+    }
+  }
+
+  /** Clears the slot's row, and gives the number of its objects. */
+  private int applyChanges() {
+    int[] now = groups;
+    int[] rows = changes;
+    long[] allKeys = keys;
+    long[] someKeys = presentKeys;
+    int[] someGroups = presentGroups;
+    int most = mostGroups;
+    int row = (slot - readFirst) * (now.length + 1);
+    int size = 0;
+    int outOfRange = 0;
+    for (int entry = 0; entry < now.length; entry++) {
+      int value = now[entry] + rows[row + entry];
+      rows[row + entry] = 0;
+      now[entry] = value;
+      outOfRange |= value | (most - value);
+      // With no branch, since it could not be predicted.
+      someKeys[size] = allKeys[entry];
+      someGroups[size] = value;
+      size += -value >>> 31;
+    }
+    if (outOfRange < 0) {
+      throw FormatException.corrupt("a segment's roll-ups do not add up");
+    }
+    return size;
   }
 }

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.CloakedObjects;
-import throng.model.FormatException;
 import throng.model.Grid;
 import throng.model.Motions;
 
@@ -92,28 +91,17 @@ public final class TileRollup {
     return values;
   }
 
-  /** Gives back a tile's objects from the value of each entry of its table. */
-  public void restore(int tile, KeyedTable table, int[] entries, CloakedObjects.Builder objects) {
-    Arrays.fill(weights, 0);
-    for (int entry = 0; entry < entries.length; entry++) {
-      int node = table.key(entry) >> Motions.BITS;
-      if ((table.key(entry) & MOTION_MASK) == SUBTREE) {
-        weights[node] += entries[entry];
-        weights[parents[node]] -= entries[entry];
-      } else {
-        weights[node] -= entries[entry];
-      }
-    }
-    long base = CloakedObjects.key((long) tile * nodes, 0);
-    for (int entry = 0; entry < entries.length; entry++) {
-      int key = table.key(entry);
-      int value = (key & MOTION_MASK) == SUBTREE ? weights[key >> Motions.BITS] : entries[entry];
-      if (value < 0 || value > Integer.MAX_VALUE / k) {
-        throw FormatException.corrupt("a segment's roll-ups do not add up");
-      }
-      if (value > 0) {
-        objects.add(base + key, value * k);
-      }
-    }
+  /** An entry's key among the objects of all tiles. */
+  public long objectKey(int tile, int key) {
+    return CloakedObjects.key((long) tile * nodes, 0) + key;
+  }
+
+  /**
+   * The key of the subtree that holds an entry. Subtracting every entry from its holder leaves the
+   * still weights. The root's holder is past all keys.
+   */
+  public int holder(int key) {
+    int node = key >> Motions.BITS;
+    return key((key & MOTION_MASK) == SUBTREE ? parents[node] : node, SUBTREE);
   }
 }

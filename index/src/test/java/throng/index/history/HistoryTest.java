@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.index.IndexSamples.HALVERN;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -149,10 +149,19 @@ class HistoryTest {
           assertThat(live(samples, first(samples), blocks).compact(ORIGIN)).isEqualTo(bytes);
 
           Segment segment = open(samples.frame, bytes, new Segment.Cache(0));
-          int epochs = samples.frame.epochsPerSpan();
-          assertThat(Lists.newArrayList(segment.blocks(SPAN * epochs, epochs))).isEqualTo(blocks);
           Block one = blocks.get(blocks.size() / 2);
-          assertThat(Lists.newArrayList(segment.blocks(one.epoch(), 1))).containsExactly(one);
+          for (LongPredicate wanted :
+              List.<LongPredicate>of(
+                  epoch -> true, epoch -> epoch == one.epoch(), epoch -> epoch % 7 > 2)) {
+            assertThat(segment.encodedBlocks(wanted))
+                .toIterable()
+                .extracting(Segment.EncodedBlock::bytes)
+                .containsExactlyElementsOf(
+                    blocks.stream()
+                        .filter(block -> wanted.test(block.epoch()))
+                        .map(block -> block.encode(samples.frame.k(), ORIGIN.blockVersion()))
+                        .toList());
+          }
         });
   }
 

@@ -53,7 +53,7 @@ class SegmentCheckTest {
             Segment.Source.of(file.get()).read(offset + file.get().length - ours.length, length);
     Segment open = Segment.open(FRAME, source, new Segment.Cache(0));
     file.set(theirs);
-    assertThatThrownBy(() -> open.blocks(0, 9)).hasMessageContaining("that its head names");
+    assertThatThrownBy(open::encodedBlocks).hasMessageContaining("that its head names");
   }
 
   @Test
