@@ -50,6 +50,9 @@ public final class ListCopies {
 
     long askedAt;
 
+    /** The last version that had no room here. */
+    long tooLong = OptOutProtocol.NO_LIST;
+
     /** The proxies take turns, so that one whose fetches fail holds up no other's list. */
     long failedAt = Long.MIN_VALUE;
 
@@ -160,6 +163,12 @@ public final class ListCopies {
     return copies.values().stream().anyMatch(Copy::isBehind);
   }
 
+  /** Whether a list is lacking that may yet fit. */
+  boolean awaitsAny() {
+    return copies.values().stream()
+        .anyMatch(copy -> copy.isBehind() && copy.version != copy.tooLong);
+  }
+
   /** Whether there is a list, and no proxy has read it. */
   boolean isUnread() {
     return anyList() && copies.values().stream().noneMatch(c -> OptOutProtocol.isList(c.version));
@@ -204,6 +213,7 @@ public final class ListCopies {
       have += page.phones().length;
       if (page.total() > OptOutList.MAX_NAMES) {
         noRoom = true;
+        copy.tooLong = version;
         giveUp("it is too long");
       } else if (have < page.total() && page.phones().length > 0) {
         next();

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.OptOutProtocol;
+import throng.model.Build;
 import throng.model.Node;
 import throng.net.loop.Loop;
 import throng.net.rpc.Network;
@@ -16,8 +17,8 @@ import throng.net.rpc.Network;
 /**
  * Keeps a feed's {@link ListCopies} up to date, so that no listed phone leaves the feed. The
  * proxies take no parcel that has such a phone, so a copy that is behind costs a second send, and
- * never an opt-out. A feed that has no room for the list would stay behind for good, so it sends
- * nothing.
+ * never an opt-out. A feed that has no room for a list stays behind for good. It goes on if the
+ * proxies name a parcel's listed phones, and otherwise sends nothing.
  */
 final class OptOutFollower {
   private static final Logger LOG = LoggerFactory.getLogger(OptOutFollower.class);
@@ -40,6 +41,12 @@ final class OptOutFollower {
 
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
   private volatile String problem = "";
+
+  /**
+   * Whether the proxies name the listed phones of a parcel, so that its other rows are not lost.
+   */
+  private volatile boolean screened;
+
   private boolean heardOfList;
   private long behindSince = NEVER;
 
@@ -65,9 +72,11 @@ final class OptOutFollower {
     return heardOfList;
   }
 
-  /** Any thread may ask. Throws an {@link UncheckedIOException} while the list has no room. */
+  /**
+   * Any thread may ask. Throws an {@link UncheckedIOException} while the feed must send nothing.
+   */
   boolean excludes(long phone) {
-    if (copies.noRoom()) {
+    if (copies.noRoom() && !screened) {
       throw new UncheckedIOException(NO_ROOM, new IOException(NO_ROOM));
     }
     return PhoneSet.anyContains(copies.lists(), phone);
@@ -87,6 +96,9 @@ final class OptOutFollower {
     if (view.ids() != null) {
       ids.follow(view.catalog(), view.ids());
     }
+    if (view.version() >= Build.VERSION_8) {
+      screened = true;
+    }
     heardOfList |= view.optOuts() != OptOutProtocol.NO_LIST;
     if (fetches) {
       copies.hear(proxy, view.optOuts(), loop.elapsedMillis());
@@ -102,7 +114,10 @@ final class OptOutFollower {
           copies.failure().isEmpty()
               ? "the cluster's opt-out list has yet to arrive"
               : UNFETCHED + copies.failure();
-      warnIfLasting("listed phones may be sent");
+      warnIfLasting("listed phones may be sent to the proxies, which refuse them");
+      if (screened && !copies.awaitsAny()) {
+        loaded.complete(null);
+      }
     } else if (copies.isUnread()) {
       problem = "no proxy has read the cluster's opt-out list; 'throng status' says why";
       warnIfLasting("no report is taken");

@@ -2,10 +2,11 @@ package throng.proxy;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,16 +14,16 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
+import throng.client.Verdict;
 import throng.client.wire.OptOutProtocol.Page;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -36,13 +37,15 @@ import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
 
-/** A feed whose copy of the cluster's opt-out list is behind, and that is not told which phones. */
+/** A feed whose copy of the cluster's opt-out list is behind. */
 class StaleOptOutsTest {
   private static final int TOWN = 1600;
   private static final int LISTED = 10;
 
-  private final ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+  private final Multiset<Verdict> verdicts = EnumMultiset.create(Verdict.class);
+  private ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
   private UnaryOperator<Page> pages = page -> page;
+  @TempDir private Path folder;
   private Path file;
   private Feed feed;
 
@@ -53,8 +56,7 @@ class StaleOptOutsTest {
     MIXED
   }
 
-  @BeforeEach
-  void start(@TempDir Path folder) throws IOException {
+  private void chooseList() throws IOException {
     file = Files.writeString(folder.resolve("opt-outs.txt"), "q\n# end\n");
     Catalog next =
         cluster
@@ -67,6 +69,9 @@ class StaleOptOutsTest {
     Network operator = cluster.world.client("operator", Role.OPERATOR).network();
     cluster.world.await(operator.call(leader, AdminProtocol.PROPOSE, next, 5000));
     cluster.world.runFor(5000);
+  }
+
+  private void connect(UnaryOperator<Network> through) {
     NodeContext context = cluster.world.client("a", Role.FEED).context();
     feed =
         new Feed(
@@ -75,14 +80,16 @@ class StaleOptOutsTest {
             context.settings(),
             new byte[16],
             context.loop(),
-            withPages(new BareReceipts(context.network())),
-            (tag, epoch, verdict, sent, answered) -> {});
+            withPages(through.apply(context.network())),
+            (tag, epoch, verdict, sent, answered) -> verdicts.add(verdict));
     cluster.world.await(feed.connected());
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"GOOD", "MIXED"})
   void phonesThatAreLostBesideListedOnesMakeTheSourceIncomplete(Listed rows) throws IOException {
+    chooseList();
+    connect(BareReceipts::new);
     for (int epoch = 0; epoch < 8; epoch++) {
       sendEpoch(Listed.GOOD);
     }
@@ -111,7 +118,10 @@ class StaleOptOutsTest {
   }
 
   @Test
-  void aFeedWithNoRoomForTheListSendsNothingAndSaysWhy() throws IOException {
+  void beforeVersion8AFeedWithNoRoomForTheListSendsNothingAndSaysWhy() throws IOException {
+    cluster = ProxyCluster.ofVersion(Build.VERSION_7, ClockSource.WALL);
+    chooseList();
+    connect(BareReceipts::new);
     pages = page -> new Page(Integer.MAX_VALUE, page.phones());
     listMore();
     cluster.world.runFor(3000);
@@ -125,14 +135,30 @@ class StaleOptOutsTest {
     assertThat(feed.hasOptedOut(feed.phone("p1"))).isFalse();
   }
 
-  @Test
-  @ExpectedToFail("feed-60: a list that is too long for a feed stops it, though the proxies screen")
-  void aListThatOutgrowsAFeedCostsNoOtherPhonesReports() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aListThatOutgrowsAFeedCostsNoOtherPhonesReports(boolean running) throws IOException {
+    chooseList();
+    if (running) {
+      connect(network -> network);
+    }
     pages = page -> new Page(Integer.MAX_VALUE, page.phones());
     listMore();
     cluster.world.runFor(3000);
+    if (!running) {
+      connect(network -> network);
+    }
 
-    assertThatCode(() -> sendEpoch(Listed.GOOD)).doesNotThrowAnyException();
+    for (int epoch = 0; epoch < 10; epoch++) {
+      sendEpoch(Listed.GOOD);
+    }
+
+    assertThat(cluster.archive.weight(Iterables.getLast(cluster.archive.manifests())))
+        .isEqualTo(TOWN);
+    assertThat(cluster.sources()).extracting(SourceStatus::complete).containsExactly(true);
+    cluster.world.runFor(10_000);
+    assertThat(verdicts.count(Verdict.EXCLUDED)).isEqualTo(10 * LISTED);
+    assertThat(verdicts.count(Verdict.COUNTED)).isEqualTo(10 * TOWN);
   }
 
   private void listMore() throws IOException {
