@@ -40,5 +40,5 @@ The first plan took every such gap for a pause. But producers that commit togeth
 
 **Tests.** `aLoweredOffsetIsDeclaredOnACompactedTopicToo` was marked, and passes. `theMarkersOfCommittedTransactionsAreNoGaps` guards the ordinary use.
 
-**Cost.** A false offset that hides exactly one record is no longer named, on any topic. A sound topic with aborted transactions gets 20 notes, and then one every ten minutes.
+**Cost.** A false offset that hides exactly one record is [named only where there are no transactions](bug-feed-59-an-offset-that-is-off-by-one.md). A sound topic with aborted transactions gets 20 notes, and then one every ten minutes.
 Gaps are no longer among the records that `feed` says it skipped.

@@ -15,6 +15,11 @@ final class CommitMarkers {
   private long sinceGap;
   private long usual;
 
+  /** Whether gaps have been coming. If not, the next may be no marker, however short it is. */
+  boolean areComing() {
+    return usual > 0;
+  }
+
   /** Takes the number of offsets that were passed over before a record, which is mostly 0. */
   boolean explain(long gap) {
     long longest = 2 * usual + 1;

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Origin;
@@ -45,6 +46,8 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** Kafka's shortest session. After so long a stall, other members may have read ahead. */
   private static final long STALL_MILLIS = 6000;
 
+  private static final long LONE_GAP_MILLIS = 3000;
+
   private final Consumer<byte[], byte[]> consumer;
   private final String topic;
   private final Sink sink;
@@ -63,6 +66,10 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** What it held when it left the group. Its lag is then of these. */
   private List<Partition> left = List.of();
 
+  /** It is a transaction's marker if another soon follows, and else may have been a record. */
+  private record LoneGap(int partition, long offset, long foundAt) {}
+
+  private @Nullable LoneGap lone;
   private boolean member;
 
   /** Whether the group has said what this member holds, be that nothing. */
@@ -185,6 +192,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     if (member) {
       member = false;
       left = List.copyOf(held.values());
+      declareLoneGap();
       consumer.unsubscribe();
       held.clear();
       declare();
@@ -334,6 +342,9 @@ final class GroupMember implements ConsumerRebalanceListener {
     if (known.offsets().size() != partitionCount) {
       declare();
     }
+    if (lone != null && now - lone.foundAt >= LONE_GAP_MILLIS) {
+      declareLoneGap();
+    }
     inflow.follow(known);
     sink.inflow(inflow.aSecond(held.keySet()), inflow.aSecond());
     sink.oldestUsefulMillis().ifPresent(oldest -> backlogs.skip(readable(), oldest, known));
@@ -388,8 +399,18 @@ final class GroupMember implements ConsumerRebalanceListener {
    * many offsets. Nothing tells that from an aborted transaction, or from compaction.
    */
   private void declareGap(Partition partition, long from, long to) {
+    boolean first = !markers.areComing() && lone == null;
     if (!markers.explain(Math.max(0, to - from))) {
       sink.gap(partition.id.partition(), from, to);
+    } else if (to > from) {
+      lone = first ? new LoneGap(partition.id.partition(), from, clock.getAsLong()) : null;
+    }
+  }
+
+  private void declareLoneGap() {
+    if (lone != null) {
+      sink.gap(lone.partition, lone.offset, lone.offset + 1);
+      lone = null;
     }
   }
 
@@ -408,6 +429,7 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    declareLoneGap();
     partitions.forEach(held::remove);
     if (assigned && held.isEmpty()) {
       assigned = false;

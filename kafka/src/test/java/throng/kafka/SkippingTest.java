@@ -158,9 +158,7 @@ class SkippingTest extends MemberOnATopic {
         each.openTransaction = Long.MAX_VALUE;
         each.run(5000);
 
-        // One record's gap is what a transaction's marker leaves.
-        long unnamed = Math.abs(error) == 1 ? 1 : 0;
-        long lost = each.skipped[1] + each.inGaps[1] + unnamed;
+        long lost = each.skipped[1] + each.inGaps[1];
         assertThat(each.sent.size() + lost)
             .as("the batch at %d, off by %d", batch, error)
             .isEqualTo(4200);
