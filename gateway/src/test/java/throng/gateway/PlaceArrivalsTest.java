@@ -23,6 +23,20 @@ class PlaceArrivalsTest {
   }
 
   @Test
+  void thoseWhoComeJustAfterTheStartAreNoSeatedCrowd() {
+    StationCrowds station = new StationCrowds(1, 600_000);
+    station.cluster.publisher.nameEstimator(4);
+    station.since = 0;
+    for (int epoch = 0; epoch < 30; epoch++) {
+      station.stay("coming " + epoch, 100, 61 + epoch, ALWAYS);
+    }
+    station.publish(0, 150);
+
+    assertNear(arrivals(station, 0, 150), 3000, 0.08);
+    assertNear(arrivals(station, 60, 90), 2900, 0.08);
+  }
+
+  @Test
   void anEarlierEstimatorsAnswerStands() {
     assertNear(arrivals(restarted(3), 240, 300), 2000, 0.08);
   }

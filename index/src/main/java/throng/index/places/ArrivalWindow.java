@@ -16,23 +16,26 @@ record ArrivalWindow(VisitFlow flow, long minStayMillis, PlaceSample after, Plac
 
   /** Without those who were there already, in a range that also holds that they were not. */
   Approximation lessSeated(Approximation counted) {
-    double seated = 0;
+    double most = 0;
+    double likely = 0;
     for (PlaceSample last = through;
         last != null;
         last = history().last(after.epoch(), Math.min(last.epoch(), last.since()))) {
-      seated += seated(Math.max(last.since(), history().firstEpoch()), last);
+      Seated seated = seated(Math.max(last.since(), history().firstEpoch()), last);
+      most += seated.most;
+      likely += seated.likely;
     }
-    return Approximation.between(counted.low() - seated, counted.value() - seated, counted.high());
+    return Approximation.between(counted.low() - most, counted.value() - likely, counted.high());
   }
 
   /** A crowd that is there as the proxies begin to count stays proves its own anew. */
-  private double seated(long start, PlaceSample last) {
+  private Seated seated(long start, PlaceSample last) {
     long settled =
         start + Place.settlingEpochs(epochs(), minStayMillis, Parameters.MAX_CARRY_MILLIS);
     long end = Math.min(last.epoch(), settled) + 1;
     PlaceSample first = history().first(Math.max(start, after.epoch()), end);
     if (first == null) {
-      return 0;
+      return new Seated(0, 0);
     }
     double waiting = 0;
     PlaceSample sample = first;
@@ -41,8 +44,23 @@ record ArrivalWindow(VisitFlow flow, long minStayMillis, PlaceSample after, Plac
       waiting = Math.max(waiting, sample.presence().uncounted().high());
       next = history().first(sample.epoch() + 1, end);
     }
-    return Math.max(0, Math.min(waiting, flow.arrivals(first, sample).value()));
+    double proved = Math.max(0, flow.arrivals(first, sample).value());
+    long proving = Math.max(first.epoch(), start + minStayMillis / epochs().lengthMillis());
+    double came = arrivalsAfter(sample, sample.epoch() - proving, last);
+    return new Seated(Math.min(waiting, proved), Math.min(waiting, Math.max(0, proved - came)));
   }
+
+  /**
+   * Those who came just after the start prove their stays among the seated. They are taken to be as
+   * many as prove theirs in an equal time after that.
+   */
+  private double arrivalsAfter(PlaceSample settled, long epochs, PlaceSample last) {
+    long end = Math.min(last.epoch(), settled.epoch() + Math.max(0, epochs)) + 1;
+    PlaceSample later = history().last(settled.epoch(), end);
+    return later == null ? 0 : Math.max(0, flow.arrivals(settled, later).value());
+  }
+
+  private record Seated(double most, double likely) {}
 
   /**
    * The visits that the ration may have refused. Their number would show a phone, so only the
