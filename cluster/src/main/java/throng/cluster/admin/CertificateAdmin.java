@@ -1,5 +1,7 @@
 package throng.cluster.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +80,10 @@ public final class CertificateAdmin {
     return issued;
   }
 
-  /** Writes the folder of a new client. Nodes accept it at once. */
+  /**
+   * Writes the folder of a new client. Nodes accept it at once. A run that was cut short is
+   * finished by the next.
+   */
   public Path addClient(AdminClient admin, String name, Role role) throws IOException {
     if (TopologyRules.NODE_ROLES.contains(role)) {
       throw new IllegalArgumentException(
@@ -87,23 +93,35 @@ public final class CertificateAdmin {
     Catalog catalog = admin.catalog();
     // A rotation cuts off the operators whose folders are elsewhere, and they are added again.
     boolean rotated = !admin.endpoint().credentials().publisherKeys().retired().isEmpty();
-    boolean isOperator =
-        catalog.keys().stream().anyMatch(key -> key.name().equals(OwnKeys.ofOperator(name)));
-    if ((isOperator && role == Role.OPERATOR && !rotated)
+    // It has the run's role and secret. A missing folder is no sign, since folders are moved away.
+    Path note = folder.path().resolve(".adding-" + name);
+    List<String> begun = Files.exists(note) ? Files.readAllLines(note) : List.of();
+    boolean resumes = begun.size() == 2 && begun.get(0).equals(role.name());
+    String secret = resumes ? begun.get(1) : OwnKeys.newSecret();
+    PartnerKey key = OwnKeys.own(OwnKeys.ofOperator(name), secret);
+    Optional<PartnerKey> namesake =
+        catalog.keys().stream().filter(each -> each.name().equals(key.name())).findFirst();
+    boolean hasKey =
+        namesake.filter(each -> each.hash().equals(key.hash()) && !each.revoked()).isPresent();
+    if ((namesake.isPresent() && !hasKey && role == Role.OPERATOR && !rotated)
         || catalog.node(name).isPresent()
         || catalog.revoked().contains(name)
         || ClusterDefinition.RESERVED_NAMES.contains(name)
-        || Files.exists(folder.client(name))) {
+        || (Files.exists(folder.client(name)) && !resumes)) {
       throw TopologyRules.nameTaken(name);
     }
     CertificateAuthority authority = folder.authority();
     admin.note("issued a certificate to the " + role + " " + name);
+    DurableFiles.writeSecret(note, (role.name() + "\n" + secret + "\n").getBytes(UTF_8));
     if (role == Role.OPERATOR) {
-      String secret = OwnKeys.newSecret();
-      new KeyAdmin(admin).add(OwnKeys.own(OwnKeys.ofOperator(name), secret), rotated);
+      if (!hasKey) {
+        new KeyAdmin(admin).add(key, rotated);
+      }
       FolderResolver.writePartnerKey(DurableFiles.createFolders(folder.client(name)), secret);
     }
     folder.writeClient(authority, name, role, admin.parameters(), admin.knownCatalog());
+    Files.delete(note);
+    DurableFiles.sync(folder.path());
     if (role == Role.OPERATOR) {
       // The wait may fail, so the secret is saved first.
       admin.awaitSpread(admin.liveCatalog(), List.of(Role.GATEWAY));
