@@ -152,13 +152,12 @@ final class PendingReports {
           Pages.store(entry, POSITION + word - 1, block[at + word]);
         }
         Pages.store(entry, STANDING, Standing.settledAt(tick, standing));
-        if (Draft.isForgotten(block[at], standing)) {
+        if (PhoneEntries.isForgotten(block[at], standing)) {
           forgotten.add(rows.slots[i]);
         }
       }
     }
-    entries.removeIf(
-        forgotten, slot -> Draft.isForgotten(entries.word(slot, 0), entries.word(slot, STANDING)));
+    entries.removeForgotten(forgotten);
     entries.trim();
   }
 

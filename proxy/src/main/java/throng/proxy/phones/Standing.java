@@ -115,10 +115,6 @@ final class Standing {
       }
     }
 
-    void add(long flag, int phones) {
-      byFlag[Long.numberOfTrailingZeros(flag) - KEY_BITS] += phones;
-    }
-
     int of(long flag) {
       return byFlag[Long.numberOfTrailingZeros(flag) - KEY_BITS];
     }
