@@ -1,12 +1,11 @@
 package throng.proxy.holding;
 
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Maps;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,8 +13,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.net.loop.Loop;
@@ -50,6 +52,8 @@ final class RestingShards {
   private static final int DOUBTED_EPOCHS = 6;
 
   private static final long UNFIT = Integer.MAX_VALUE;
+  private static final long UNKNOWN = -1;
+  private static final Logger LOG = LoggerFactory.getLogger(RestingShards.class);
 
   private final Node self;
   private final Loop loop;
@@ -58,8 +62,14 @@ final class RestingShards {
   private final JournalFetcher fetcher;
   private final Counter outcomes;
 
-  /** By shard: the phones or rows that its takeover would settle, or {@link #UNFIT}. */
+  /**
+   * By shard: the phones or rows that its takeover would settle, {@link #UNFIT} or {@link
+   * #UNKNOWN}.
+   */
   private final long[] sizes = new long[Shards.COUNT];
+
+  /** The shards that have had no table here since the last decision. */
+  private final BitSet withoutTables = new BitSet();
 
   /** By tallier, the last of those epochs. */
   private final Map<String, Long> doubted = new HashMap<>();
@@ -73,7 +83,7 @@ final class RestingShards {
     self = context.self();
     loop = context.loop();
     fetcher = new JournalFetcher(context, peers, pool);
-    Arrays.fill(sizes, UNFIT);
+    Arrays.fill(sizes, UNKNOWN);
     outcomes =
         Counter.builder()
             .name("throng_rests_total")
@@ -100,46 +110,77 @@ final class RestingShards {
   /** Chooses for the epoch after a decision, and tells the talliers. */
   void plan(Decision last, TableStore tables) {
     doubted.values().removeIf(epoch -> epoch < last.epoch());
-    Map<Integer, String> before = resting;
-    Map<Integer, String> chosen = new TreeMap<>();
-    resting = chosen;
-    List<Integer> fit =
-        IntStream.range(0, Shards.COUNT)
-            .filter(shard -> mayRest(shard, last.shards().get(shard)))
+    Set<Integer> before = resting.keySet();
+    resting = new TreeMap<>();
+    withoutTables.clear();
+    withoutTables.set(0, Shards.COUNT);
+    choose(last, tables, before);
+  }
+
+  /**
+   * Chooses among the shards whose tables have been copied since. A new standby so rests at once,
+   * when the survivors of a loss can least spare the cores for a second scan.
+   */
+  void addCopied(Decision last, TableStore tables) {
+    choose(last, tables, Set.of());
+  }
+
+  private void choose(Decision last, TableStore tables, Set<Integer> before) {
+    List<Integer> arrived =
+        withoutTables.stream()
             .filter(shard -> tables.find(shard, last.shards().get(shard).table()).isPresent())
             .boxed()
-            .sorted(Comparator.comparing(shard -> !before.containsKey(shard)))
+            .sorted(Comparator.comparing(shard -> !before.contains(shard)))
             .toList();
-    Map<String, Long> room = new HashMap<>();
+    if (arrived.isEmpty()) {
+      return;
+    }
+    arrived.forEach(withoutTables::clear);
+    withoutTables.stream().forEach(shard -> sizes[shard] = UNKNOWN);
     Map<String, Long> taken = new HashMap<>();
-    for (int shard : fit) {
-      String tallier = last.shards().get(shard).holders().get(0);
-      String site = siteOf(tallier);
-      long most = room.computeIfAbsent(site, unused -> shedder.mostRested(slowdownWithout(site)));
-      long with = taken.getOrDefault(site, 0L) + sizes[shard];
-      if (most > 0 && with <= (before.containsKey(shard) ? 1 : TO_BEGIN) * most) {
-        taken.put(site, with);
-        chosen.put(shard, tallier);
+    resting.forEach((shard, tallier) -> taken.merge(siteOf(tallier), size(shard), Long::sum));
+    Map<String, Long> room = new HashMap<>();
+    Set<String> talliers = new TreeSet<>();
+    for (int shard : arrived) {
+      if (mayRest(shard, last.shards().get(shard))) {
+        String tallier = last.shards().get(shard).holders().get(0);
+        String site = siteOf(tallier);
+        long most = room.computeIfAbsent(site, unused -> shedder.mostRested(slowdownWithout(site)));
+        long with = taken.getOrDefault(site, 0L) + size(shard);
+        if (most > 0 && with <= (before.contains(shard) ? 1 : TO_BEGIN) * most) {
+          taken.put(site, with);
+          resting.put(shard, tallier);
+          talliers.add(tallier);
+        }
       }
     }
-    ListMultimap<String, Integer> byTallier = MultimapBuilder.treeKeys().arrayListValues().build();
-    chosen.forEach((shard, tallier) -> byTallier.put(tallier, shard));
-    Multimaps.asMap(byTallier)
-        .forEach(
-            (tallier, shards) ->
-                loop.when(
-                    peers.call(
-                        tallier,
-                        JournalProtocol.REST,
-                        new JournalProtocol.Rest(self.name(), last.epoch(), List.copyOf(shards))),
-                    agreed -> {},
-                    // A proxy of an earlier release refuses.
-                    failure -> chosen.values().removeAll(Set.of(tallier))));
+    LOG.debug("rests for {} of room for {}; doubts {}", taken, room, doubted.keySet());
+    talliers.forEach(tallier -> tell(tallier, last.epoch()));
+  }
+
+  private void tell(String tallier, long after) {
+    Map<Integer, String> chosen = resting;
+    List<Integer> shards = List.copyOf(Maps.filterValues(chosen, tallier::equals).keySet());
+    loop.when(
+        peers.call(
+            tallier, JournalProtocol.REST, new JournalProtocol.Rest(self.name(), after, shards)),
+        agreed -> {},
+        // A proxy of an earlier release refuses.
+        failure -> chosen.values().removeAll(Set.of(tallier)));
+  }
+
+  /** A keyed hash deals the phones out, so a shard that is new here is like most others. */
+  private long size(int shard) {
+    if (sizes[shard] != UNKNOWN) {
+      return sizes[shard];
+    }
+    long[] known = LongStream.of(sizes).filter(size -> size != UNKNOWN).sorted().toArray();
+    return known.length == 0 ? UNFIT : known[known.length / 2];
   }
 
   /** A shard goes back to the holder that its feeds prefer, so that one does not rest. */
   private boolean mayRest(int shard, Decision.Shard decided) {
-    if (decided.holders().indexOf(self.name()) != 1 || sizes[shard] == UNFIT) {
+    if (decided.holders().indexOf(self.name()) != 1 || size(shard) == UNFIT) {
       return false;
     }
     String tallier = decided.holders().get(0);
@@ -177,7 +218,7 @@ final class RestingShards {
    */
   boolean rests(int shard, long rows) {
     String tallier = resting.get(shard);
-    if (tallier != null && (!peers.up(tallier) || rows > LEAP * sizes[shard] + FEW)) {
+    if (tallier != null && (!peers.up(tallier) || rows > LEAP * size(shard) + FEW)) {
       wake(shard);
     }
     return resting.containsKey(shard);

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.net.CallException;
 import throng.net.loop.Loop;
@@ -30,6 +31,7 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
  * Carries one phone table from a proxy to another, in parts.
  *
  * @param room whether a table of so many bytes may be taken over
+ * @param pace gives each part its turn
  * @param onKept hears which shares of phones the table has kept, before the table is used
  */
 record TableCopier(
@@ -37,6 +39,7 @@ record TableCopier(
     PeerClient peers,
     BufferPool pool,
     LongPredicate room,
+    Pace pace,
     Consumer<Map<Long, Integer>> onKept) {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
   private static final int BYTES_A_CALL = 1 << 20;
@@ -52,6 +55,11 @@ record TableCopier(
    * @param full whether this proxy has no room for it
    */
   record Copy(@Nullable PhoneTable table, List<String> unanswered, boolean full) {}
+
+  /** Makes a call for a part of a shard's table, when it sees fit. */
+  interface Pace {
+    CompletableFuture<TablePart> run(int shard, Supplier<CompletableFuture<TablePart>> call);
+  }
 
   /** Those of a table that have come. */
   private static final class Pieces {
@@ -113,8 +121,7 @@ record TableCopier(
     if (sofar.full) {
       return unavailable("there is no room for that table");
     }
-    return peers
-        .work(source, ProxyProtocol.FETCH_TABLE, request)
+    return pace.run(request.shard(), () -> peers.work(source, ProxyProtocol.FETCH_TABLE, request))
         .thenCompose(
             part -> {
               if (!part.found()) {

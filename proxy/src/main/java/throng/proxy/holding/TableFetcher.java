@@ -15,6 +15,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.net.CallException;
@@ -34,7 +36,7 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
  * Gets the phone tables that this proxy should have and lacks, and serves its own. It should have a
  * shard's if the last decision names it, if feeds send that shard to it, or if a sealer asks. It
  * copies them in a race with a {@link TableRebuild} where there can be one, and only while they
- * fit. Those that the next epoch waits for go side by side, and the others one at a time.
+ * fit. Those that the next epoch waits for go side by side, and the others at a {@link CopyPace}.
  */
 final class TableFetcher {
   static final long RETRY_MILLIS = 250;
@@ -47,7 +49,13 @@ final class TableFetcher {
   /** A copy mostly waits for its next part, so it takes about so many to fill the links. */
   private static final int MOST_AT_ONCE = 8;
 
+  /** Of the others, while the proxy is idle. Each takes a megabyte of its links at a time. */
+  private static final int MOST_UNAWAITED = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TableFetcher.class);
+
   private final String self;
+  private final CopyPace pace;
   private final Loop loop;
   private final PeerClient peers;
   private final TableStore tables;
@@ -78,11 +86,20 @@ final class TableFetcher {
       PeerClient peers,
       TableStore tables,
       ScanRunner runner,
-      BufferPool pool) {
+      BufferPool pool,
+      CopyPace pace) {
+    this.pace = pace;
     this.runner = runner;
     this.peers = peers;
     this.tables = tables;
-    copier = new TableCopier(context.loop(), peers, pool, this::hasRoomFor, runner::onCopied);
+    copier =
+        new TableCopier(
+            context.loop(),
+            peers,
+            pool,
+            this::hasRoomFor,
+            (shard, call) -> pace.run(() -> isAwaited(shard), call),
+            runner::onCopied);
     self = context.self().name();
     loop = context.loop();
     loans = new TableLoans(loop, tables, pool);
@@ -188,17 +205,20 @@ final class TableFetcher {
 
   void poll() {
     loans.endIdle();
+    pace.poll();
     Decision newest = decision;
     if (newest == null) {
       return;
     }
     Set<Integer> rebuilt = rebuilding();
     Set<Integer> later = loop.elapsedMillis() - decidedAt < HEAD_START_MILLIS ? rebuilt : Set.of();
-    fetchInTurn(
-        newest,
-        shard -> (rebuilt.contains(shard) || asked.contains(shard)) && !later.contains(shard),
-        MOST_AT_ONCE);
-    fetchInTurn(newest, shard -> !later.contains(shard), 1);
+    fetchInTurn(newest, shard -> isAwaited(shard) && !later.contains(shard), MOST_AT_ONCE);
+    fetchInTurn(newest, shard -> !later.contains(shard), pace.isCalm() ? MOST_UNAWAITED : 1);
+  }
+
+  /** Whether the next epoch waits for a shard's table. */
+  private boolean isAwaited(int shard) {
+    return asked.contains(shard) || (rebuild != null && rebuild.isPending(shard));
   }
 
   /** Starts on some shards' tables, until so many are on their way. */
@@ -258,6 +278,7 @@ final class TableFetcher {
       lost[shard] = nowhere ? request.table() : lost[shard];
       return completedFuture(nowhere);
     }
+    LOG.debug("copied shard {} of epoch {}", shard, request.epoch());
     return since
         .replay(new TableRef(request.table(), completedFuture(table)), runner, tables)
         .thenApply(done -> true);

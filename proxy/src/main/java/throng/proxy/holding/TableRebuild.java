@@ -71,6 +71,10 @@ final class TableRebuild {
     return Set.copyOf(pending);
   }
 
+  boolean isPending(int shard) {
+    return pending.contains(shard);
+  }
+
   /** Completes once it needs the parcels no more. */
   CompletableFuture<Void> ended() {
     return ended;
