@@ -8,7 +8,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 
 /**
@@ -42,7 +41,6 @@ class ThinLinkLeapTest {
   }
 
   @Test
-  @ExpectedToFail("core-16: an epoch just after a leap on thin links can be late")
   void andItsFirstEpochsAreAlwaysInTime() {
     assertThat(leap(2).slowestMillis.values()).allMatch(millis -> millis <= 15_000);
   }

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import throng.client.wire.Batch;
 import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
 import throng.client.wire.Receipt;
 import throng.model.Node;
 import throng.net.loop.Loop;
@@ -180,7 +181,7 @@ final class ParcelReplicator {
     CompletableFuture<Receipt> call = peers.call(holder, ProxyProtocol.HOLD, batch);
     long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
     thinLinks.time(holder, bytes, call);
-    queues.add(holder, call);
+    queues.add(holder, bytes / Rows.BYTES, call);
     loop.when(call, receipt -> repay(holder), failure -> {});
     return loop.hedged(
         call,

@@ -22,6 +22,7 @@ import throng.proxy.clock.ClusterClock;
 import throng.proxy.holding.ReportHolder;
 import throng.proxy.metrics.ProxyMetrics;
 import throng.proxy.peers.PeerClient;
+import throng.proxy.shedding.LinkUse;
 
 /** Takes a feed's batch, holds it, and has it copied. So a receipt always means two copies. */
 public final class ReportIntake {
@@ -30,6 +31,7 @@ public final class ReportIntake {
   private final ClusterOptOuts optOuts;
   private final ProxyMetrics metrics;
   private final ParcelReplicator replicator;
+  private final LinkQueues queues;
   private final CopyWindow window;
   private final ReplayStall stall;
 
@@ -46,7 +48,7 @@ public final class ReportIntake {
     this.holder = holder;
     this.metrics = metrics;
     stall = new ReplayStall(context.loop());
-    LinkQueues queues = new LinkQueues(context.loop(), peers);
+    queues = new LinkQueues(context.loop(), peers);
     // A replay has no deadline, and its links are meant to be full.
     window =
         new CopyWindow(
@@ -86,9 +88,8 @@ public final class ReportIntake {
     return stall.problem();
   }
 
-  /** See {@link CopyWindow#queuedMillis}. */
-  public long queuedMillis() {
-    return window.queuedMillis();
+  public LinkUse linkUse() {
+    return queues.use(window.queuedMillis());
   }
 
   private CompletableFuture<Screened> receive(Batch batch, boolean repacks) {

@@ -7,6 +7,9 @@ import throng.client.wire.Shedding;
 final class EpochLoad {
   int share = Shedding.ALL;
 
+  /** Why it is no more. */
+  Shortage shortage = Shortage.ELSEWHERE;
+
   /** The least that another proxy has given. */
   int heardShare = Shedding.ALL;
 
@@ -85,6 +88,13 @@ final class EpochLoad {
 
   private double tallyMillis;
   private double busyMillis;
+
+  void lower(int to, Shortage why) {
+    if (to < share) {
+      share = to;
+      shortage = why;
+    }
+  }
 
   /** How many phones its scans add to the tables. */
   double newPhones() {

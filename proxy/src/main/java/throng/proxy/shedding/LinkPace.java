@@ -1,19 +1,18 @@
 package throng.proxy.shedding;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import com.google.common.primitives.Doubles;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How many reports of an epoch a proxy's loop and links carry with room to spare. That shows only
- * while they are full. It is measured only in an overload, or once a queue has lasted, since a
- * fault fills them for a moment too.
+ * How many reports of an epoch a proxy's loop and links carry with room to spare.
  *
- * <p>A queue also stands while a host stalls. But full links carry all that they can, so a measure
- * is taken back if they are seen to carry far more, before or after. They are never filled just to
- * find out. See {@code journal/stalls-and-thin-links.md}.
+ * <p>There is no limit until a queue stands, and then it is a part of what comes through. A stall
+ * or a slow host makes such a queue too. So each later epoch goes by the time that copies then keep
+ * the links busy, which shows their rate without filling them. See {@code
+ * journal/stalls-and-thin-links.md}.
  */
 final class LinkPace {
   /** A queue that has not been empty for so long stands. */
@@ -27,76 +26,58 @@ final class LinkPace {
   /** The rest is for tallies, journals, the ledger, and the share of a proxy that is slow. */
   private static final double USED = 0.4;
 
-  /** While it sheds, it tries so much more in each epoch. */
-  private static final double PROBE = 1.01;
+  /** So much is used to keep an epoch whole. */
+  private static final double USED_IF_WHOLE = 0.8;
 
-  /** The same, while its measure is of a loop that had carried no such load, and so was cold. */
-  private static final double COLD_PROBE = 1.15;
+  /** Of a load that has met no queue, since a shaper lets a light one through at full speed. */
+  private static final double MOST_RISE = 2;
 
-  /** A loop is warm once it has carried a whole epoch of this part of what it is measured at. */
-  private static final double WARMING = 0.1;
-
-  /** The load before the leap was carried, and may have grown so much. */
+  /** An epoch may be so much larger than its forecast. */
   private static final double USUAL_ROOM = 1.2;
 
   /** Two sends of each feed. */
-  private static final long PEAK_MILLIS = 1000;
+  private static final long SAMPLE_MILLIS = 1000;
 
-  /** Links that carry so many times their load in a second are catching up after a stall. */
-  private static final double CATCHING_UP = 1.5;
-
-  /** A host is slow if its queue moves at under this part of an earlier epoch's rate. */
-  private static final double SLOWED = 0.8;
-
-  /** The second decision after a queue shows that a whole epoch has passed without one. */
-  private static final int CALM_EPOCHS = 2;
+  /** A proxy is sent as many copies as it makes. */
+  private static final int HELD_A_COPY = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(LinkPace.class);
 
   private final long epochMillis;
-  private final Deque<Taken> lately = new ArrayDeque<>();
+
+  /** Of each second since the last plan. Like all rates here, they are in reports an epoch. */
+  private final DoubleList rates = new DoubleArrayList();
+
+  private LinkUse sampled = LinkUse.NONE;
+  private long sampledAt;
+
   private long rows;
   private long fullSince = Long.MAX_VALUE;
   private long rowsWhenFull;
   private boolean backedUp;
   private boolean outgrown;
 
-  /** Or 0, if it is not known. */
-  private double reports;
+  /** The rows since the last plan that met no queue, and those of the epoch's time before. */
+  private long unqueued;
 
-  private int wholeEpochs;
-  private double largestWhole;
-  private boolean cold;
+  private long unqueuedBefore;
 
-  /** The epochs that have been decided since it was last measured. */
-  private int calmEpochs;
+  /** The most of those in any epoch. */
+  private long mostUnqueued;
 
-  /** The largest epoch since the load was last whole. */
-  private double mostHeld;
+  /** The {@link #fullSince} of the last queue that was measured, and the best that it kept up. */
+  private long measuredSince = Long.MIN_VALUE;
 
-  private @Nullable Spell spell;
+  private double carried;
 
-  private record Taken(long at, long rows) {}
+  /** The most that any second has carried since then. */
+  private double bestSecond;
 
-  /** The queues that have stood since the last calm epoch. Its rates are in reports an epoch. */
-  private static final class Spell {
-    final double reportsBefore;
-    final boolean coldBefore;
+  /** That queue lowers the limit no further, until it has lasted. */
+  private double floor;
 
-    /** The load that its epochs were to have. That of a leap is not known. */
-    double asked;
-
-    /** The best that was kept up while a queue stood. */
-    double carried;
-
-    /** The best of any one second. */
-    double peak;
-
-    Spell(double reportsBefore, boolean coldBefore) {
-      this.reportsBefore = reportsBefore;
-      this.coldBefore = coldBefore;
-    }
-  }
+  private boolean calm = true;
+  private long reports = Pace.UNLIMITED;
 
   LinkPace(long epochMillis) {
     this.epochMillis = epochMillis;
@@ -104,11 +85,11 @@ final class LinkPace {
 
   void took(int more) {
     rows += more;
+    unqueued += backedUp ? 0 : more;
   }
 
-  /** Takes for how long batches have been waiting. */
-  void waiting(long millis, long now) {
-    if (millis < STANDING_MILLIS) {
+  void note(LinkUse use, long now) {
+    if (use.queuedMillis() < STANDING_MILLIS) {
       fullSince = Long.MAX_VALUE;
     } else if (fullSince > now) {
       fullSince = now;
@@ -117,17 +98,14 @@ final class LinkPace {
     backedUp = now - TELLING_MILLIS >= fullSince;
     outgrown = now - LASTING_MILLIS >= fullSince;
 
-    lately.add(new Taken(now, rows));
-    while (lately.getFirst().at <= now - PEAK_MILLIS) {
-      Taken then = lately.remove();
-      if (spell != null) {
-        spell.peak = Math.max(spell.peak, rate(then.rows, now - then.at));
-      }
+    if (now - sampledAt >= SAMPLE_MILLIS && use.rows() > sampled.rows()) {
+      double work = HELD_A_COPY * (double) (use.rows() - sampled.rows()) * epochMillis;
+      bestSecond = Math.max(bestSecond, work / (double) (now - sampledAt));
+      rates.add(work / Math.max(1, use.busyMillis() - sampled.busyMillis()));
+      rates.removeElements(0, Math.max(0, rates.size() - 1 - (int) (epochMillis / SAMPLE_MILLIS)));
+      sampled = use;
+      sampledAt = now;
     }
-  }
-
-  private double rate(long rowsBefore, long millis) {
-    return (double) (rows - rowsBefore) / (double) millis * (double) epochMillis;
   }
 
   /** Whether feeds are being held back, so that they may have far more than has come. */
@@ -140,61 +118,50 @@ final class LinkPace {
     return outgrown;
   }
 
-  /** While it is backed up, in an epoch that was to have so many reports, unless they leapt. */
-  void measure(long now, double usual, boolean leap) {
-    double carried = rate(rowsWhenFull, now - fullSince);
-    if (spell == null) {
-      spell = new Spell(reports, cold);
+  /** While it is backed up, in an epoch that was to have so many reports. */
+  void measure(long now, double planned) {
+    double rate = (double) (rows - rowsWhenFull) * epochMillis / (double) (now - fullSince);
+    if (measuredSince != fullSince) {
+      measuredSince = fullSince;
+      carried = 0;
+      bestSecond = 0;
+      rates.clear();
+      // A queue that moves more slowly than the load before it is a stall, which shedding can't end.
+      floor = USUAL_ROOM * planned;
+      floor = rate > unqueuedBefore ? Math.min(floor, (double) unqueuedBefore) : floor;
     }
-    spell.asked = Math.max(spell.asked, leap ? Double.POSITIVE_INFINITY : usual);
-    spell.carried = Math.max(spell.carried, carried);
-    double measured = USED * carried;
-    if (reports == 0) {
-      cold = largestWhole < WARMING * measured;
-      reports = outgrown ? 0 : USUAL_ROOM * usual;
-    } else if (cold && calmEpochs >= Pace.REMEMBERED) {
-      cold = false;
-      reports = 0;
-    }
-    reports = Math.max(reports, measured);
-    wholeEpochs = 0;
-    calmEpochs = 0;
+    carried = Math.max(carried, rate);
+    reports = (long) Math.max(outgrown ? 0 : floor, USED * carried);
+    calm = false;
   }
 
-  /** Takes an epoch in which this proxy held so many reports. */
-  void decided(boolean shed, double held) {
-    wholeEpochs = shed ? 0 : wholeEpochs + 1;
-    largestWhole = Math.max(largestWhole, shed ? 0 : held);
-    calmEpochs++;
-    if (spell != null) {
-      judge(spell);
+  /** Sets the limit of the next epoch, which is to be offered so many reports. */
+  void plan(double forecast) {
+    mostUnqueued = Math.max(mostUnqueued, unqueued);
+    double rate = Math.max(carried, upperQuartile());
+    if (reports != Pace.UNLIMITED && !backedUp) {
+      double most = Doubles.max((double) reports, MOST_RISE * (double) mostUnqueued, USED * bestSecond);
+      // Feeds that were held back make a forecast too low.
+      boolean fits = calm && forecast <= Math.min(most, USED_IF_WHOLE * rate);
+      reports = fits ? Pace.UNLIMITED : (long) Math.min(most, USED * rate);
     }
-    boolean over = wholeEpochs >= Pace.REMEMBERED;
-    mostHeld = Math.max(over ? 0 : mostHeld, held);
-    reports = over ? 0 : (cold ? COLD_PROBE : PROBE) * reports;
+    LOG.debug(
+        "links took {} reports with no queue, have time for {}, and carried {} when last full",
+        unqueued,
+        (long) upperQuartile(),
+        (long) carried);
+    unqueuedBefore = unqueued;
+    unqueued = 0;
+    calm = !backedUp;
+    rates.clear();
   }
 
-  private void judge(Spell seen) {
-    boolean calm = calmEpochs >= CALM_EPOCHS;
-    boolean stall =
-        seen.peak > CATCHING_UP * Math.max(seen.asked, seen.carried)
-            || (calm && seen.carried < SLOWED * mostHeld);
-    if (stall) {
-      reports = seen.reportsBefore;
-      cold = seen.coldBefore;
-    }
-    if (stall || calm) {
-      spell = null;
-      LOG.info(
-          "reports queued for {}: {} an epoch came through, {} in the best second, and {} before",
-          stall ? "a stall" : "full links",
-          (long) seen.carried,
-          (long) seen.peak,
-          (long) mostHeld);
-    }
+  /** Scans and sealing slow copies for up to three quarters of the time. */
+  private double upperQuartile() {
+    return rates.doubleStream().sorted().skip(rates.size() * 3L / 4).findFirst().orElse(0);
   }
 
   long reports() {
-    return reports == 0 ? Pace.UNLIMITED : (long) reports;
+    return reports;
   }
 }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Times each epoch's scans for the {@link Pace}. Each moment in which the proxy is scanning counts
@@ -20,6 +22,8 @@ final class ScanTimes {
   private static final int RECENT_EPOCHS = 3;
 
   private static final int MAX_ENDING = 16;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ScanTimes.class);
 
   private final Pace pace;
   private final NewPhones newPhones;
@@ -87,10 +91,19 @@ final class ScanTimes {
 
   private void passOn() {
     while (ending.size() > MAX_ENDING || (!ending.isEmpty() && ending.getFirst().scans == 0)) {
-      pace.add(ending.getFirst().work(ended));
-      newPhones.scanned(ending.getFirst());
-      takeovers.scanned(ending.getFirst());
-      ended.addFirst(ending.removeFirst());
+      EpochLoad load = ending.removeFirst();
+      LOG.debug(
+          "scans of {} reports, {} new and {} rested for, took {} ms, {} in tallies; reserve {}",
+          (long) load.held(),
+          (long) load.newPhones(),
+          load.rested,
+          (long) load.busyMillis(),
+          (long) load.tallyMillis(),
+          (float) load.reserve);
+      pace.add(load.work(ended));
+      newPhones.scanned(load);
+      takeovers.scanned(load);
+      ended.addFirst(load);
       if (ended.size() > RECENT_EPOCHS) {
         ended.removeLast();
       }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
@@ -43,6 +42,8 @@ class FullLinksTest {
           () -> now);
 
   private int carried = CARRIED;
+  private long rowsCarried;
+  private double busyMillis;
   private int epoch;
   private boolean othersAreQuick;
 
@@ -177,7 +178,6 @@ class FullLinksTest {
   }
 
   @Test
-  @ExpectedToFail("core-16: a host that is slow just as the load leaps is taken for thin links")
   void aSlowSpellInALeapIsOverWithinAMinute() {
     run(3, USUAL / 5);
     carried = CARRIED / 10;
@@ -211,7 +211,8 @@ class FullLinksTest {
     int heard = Shedding.ALL;
     for (int step = 0; step < STEPS; step++, now += STEP_MILLIS) {
       shedder.heard("other", Map.of(), othersAreQuick ? Pace.UNLIMITED : shedder.pace());
-      shedder.waiting(queue.isEmpty() ? 0 : now - queue.getFirst().at);
+      shedder.copying(
+          new LinkUse(queue.isEmpty() ? 0 : now - queue.getFirst().at, rowsCarried / 2, busyMillis));
       shedder.tick(now, List.of("other"));
       heard = step % 10 == 0 ? shedder.admitted(epoch) : heard;
       if (step == 25) {
@@ -220,9 +221,12 @@ class FullLinksTest {
       while (taken <= now / STEP_MILLIS && unreceipted() < UNRECEIPTED) {
         send(taken++ % STEPS, phonesAStep, heard);
       }
-      for (int room = step < stalledSteps ? 0 : carried; room > 0 && !queue.isEmpty(); ) {
-        room -= carry(queue.remove().phones);
+      long before = rowsCarried;
+      while (step >= stalledSteps && rowsCarried - before < carried && !queue.isEmpty()) {
+        rowsCarried += carry(queue.remove().phones);
       }
+      busyMillis +=
+          STEP_MILLIS * (queue.isEmpty() ? Math.min(1, (double) (rowsCarried - before) / carried) : 1);
     }
     long lateSteps = now / STEP_MILLIS - taken + unreceipted() / CARRIED;
     return new Outcome(shedder.admitted(epoch++), lateSteps);
