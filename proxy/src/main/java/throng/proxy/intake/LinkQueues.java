@@ -19,6 +19,9 @@ final class LinkQueues {
   /** One is for the answer, and one for a connection that has been idle to gather speed. */
   private static final int ROUND_TRIPS = 2;
 
+  /** An answer may be so much later than the quickest on an idle link. */
+  private static final long JITTER_MILLIS = 5;
+
   private final Loop loop;
   private final PeerClient peers;
 
@@ -51,7 +54,7 @@ final class LinkQueues {
   /** A link has been busy since its last answer, or since its oldest copy could have had one. */
   private void countBusyTime(Node holder) {
     long now = loop.runningMillis();
-    long due = sentAt.get(holder).get(0) + peers.links().leastMillis(holder);
+    long due = sentAt.get(holder).get(0) + peers.links().leastMillis(holder) + JITTER_MILLIS;
     long millis = now - Math.max(due, answeredAt.getOrDefault(holder, due));
     busyMillis += (double) Math.max(0, millis) / Math.max(1, peers.apart().size());
     answeredAt.put(holder, now);

@@ -32,6 +32,9 @@ final class LinkPace {
   /** Of a load that has met no queue, since a shaper lets a light one through at full speed. */
   private static final double MOST_RISE = 2;
 
+  /** Jitter can make idle links seem busy, so each epoch tries at least so much more. */
+  private static final double PROBE = 1.01;
+
   /** An epoch may be so much larger than its forecast. */
   private static final double USUAL_ROOM = 1.2;
 
@@ -138,6 +141,7 @@ final class LinkPace {
   /** Sets the limit of the next epoch, which is to be offered so many reports. */
   void plan(double forecast) {
     mostUnqueued = Math.max(mostUnqueued, unqueued);
+    carried *= PROBE;
     double rate = Math.max(carried, upperQuartile());
     if (reports != Pace.UNLIMITED && !backedUp) {
       double most = Doubles.max((double) reports, MOST_RISE * (double) mostUnqueued, USED * bestSecond);
