@@ -129,7 +129,8 @@ final class LinkPace {
       carried = 0;
       bestSecond = 0;
       rates.clear();
-      // A queue that moves more slowly than the load before it is a stall, which shedding can't end.
+      // A queue that moves more slowly than the load before it is a stall, which shedding can't
+      // end.
       floor = USUAL_ROOM * planned;
       floor = rate > unqueuedBefore ? Math.min(floor, (double) unqueuedBefore) : floor;
     }
@@ -144,7 +145,8 @@ final class LinkPace {
     carried *= PROBE;
     double rate = Math.max(carried, upperQuartile());
     if (reports != Pace.UNLIMITED && !backedUp) {
-      double most = Doubles.max((double) reports, MOST_RISE * (double) mostUnqueued, USED * bestSecond);
+      double most =
+          Doubles.max((double) reports, MOST_RISE * (double) mostUnqueued, USED * bestSecond);
       // Feeds that were held back make a forecast too low.
       boolean fits = calm && forecast <= Math.min(most, USED_IF_WHOLE * rate);
       reports = fits ? Pace.UNLIMITED : (long) Math.min(most, USED * rate);

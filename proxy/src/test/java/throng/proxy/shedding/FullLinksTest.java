@@ -212,7 +212,8 @@ class FullLinksTest {
     for (int step = 0; step < STEPS; step++, now += STEP_MILLIS) {
       shedder.heard("other", Map.of(), othersAreQuick ? Pace.UNLIMITED : shedder.pace());
       shedder.copying(
-          new LinkUse(queue.isEmpty() ? 0 : now - queue.getFirst().at, rowsCarried / 2, busyMillis));
+          new LinkUse(
+              queue.isEmpty() ? 0 : now - queue.getFirst().at, rowsCarried / 2, busyMillis));
       shedder.tick(now, List.of("other"));
       heard = step % 10 == 0 ? shedder.admitted(epoch) : heard;
       if (step == 25) {
@@ -226,7 +227,8 @@ class FullLinksTest {
         rowsCarried += carry(queue.remove().phones);
       }
       busyMillis +=
-          STEP_MILLIS * (queue.isEmpty() ? Math.min(1, (double) (rowsCarried - before) / carried) : 1);
+          STEP_MILLIS
+              * (queue.isEmpty() ? Math.min(1, (double) (rowsCarried - before) / carried) : 1);
     }
     long lateSteps = now / STEP_MILLIS - taken + unreceipted() / CARRIED;
     return new Outcome(shedder.admitted(epoch++), lateSteps);
