@@ -92,14 +92,14 @@ public final class LocalCluster implements Closeable {
     try {
       List<NodeProcess> processes = new ArrayList<>();
       List<Node> nodes = folder.nodes();
-      int servers = (int) nodes.stream().filter(node -> node.role() == Role.STORAGE).count();
       for (Node node : nodes) {
+        int alike = (int) nodes.stream().filter(other -> other.role() == node.role()).count();
         Path home = folder.node(node.name());
         processes.add(
             new NodeProcess(
                 node,
                 home,
-                () -> NodeJvm.detached(home, node.role(), servers, launches.apply(node), tether)));
+                () -> NodeJvm.detached(home, node.role(), alike, launches.apply(node), tether)));
       }
       return processes;
     } catch (IOException e) {

@@ -3,7 +3,6 @@ package throng.net.rpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.internal.PlatformDependent;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Instant;
 import java.util.Collections;
@@ -19,6 +18,7 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.model.Role;
+import throng.net.DirectMemory;
 import throng.net.MemoryBudget;
 import throng.net.MemoryBudget.Reservation;
 import throng.net.loop.NettyLoop;
@@ -30,9 +30,6 @@ import throng.net.tls.Tls;
 public final class CallServer {
   /** Past this, the oldest handshake is dropped, so that idle strangers can't shut callers out. */
   static final int MAX_HANDSHAKES = 512;
-
-  /** For all links together. The rest is for buffers' slack, copies under TLS, and other calls. */
-  private static final long MAX_BUFFERED_BYTES = PlatformDependent.maxDirectMemory() / 5 * 2;
 
   /** For the requests of one role's calls that are under way, on however many links. */
   private static final long MAX_CALL_BYTES_PER_ROLE = Runtime.getRuntime().maxMemory() / 4;
@@ -53,6 +50,10 @@ public final class CallServer {
   private final Set<InboundLink> admitted = new HashSet<>();
   private final LinkQuota quota = new LinkQuota(Runtime.getRuntime().maxMemory());
   private final Map<Role, MemoryBudget> callBudgets = new EnumMap<>(Role.class);
+
+  /** For all links together. The rest is for buffers' slack, copies under TLS, and other calls. */
+  private final long maxBufferedBytes;
+
   private long bufferedBytes;
 
   public CallServer(
@@ -62,6 +63,7 @@ public final class CallServer {
     this.credentials = credentials;
     this.dispatcher = dispatcher;
     this.greeting = greeting;
+    maxBufferedBytes = DirectMemory.forLinks(credentials.role()) / 5 * 2;
     tls = Tls.forAnswering(credentials);
     loop.repeat(PeerChannel.IDLE_MILLIS, this::prune);
   }
@@ -133,7 +135,7 @@ public final class CallServer {
    * closes.
    */
   boolean isFull() {
-    return bufferedBytes > MAX_BUFFERED_BYTES;
+    return bufferedBytes > maxBufferedBytes;
   }
 
   /**
@@ -143,7 +145,7 @@ public final class CallServer {
     bufferedBytes += change;
     if (change > 0
         && isFull()
-        && admitted.stream().mapToLong(Link::bufferedBytes).sum() > MAX_BUFFERED_BYTES) {
+        && admitted.stream().mapToLong(Link::bufferedBytes).sum() > maxBufferedBytes) {
       Collections.max(admitted, Comparator.comparingLong(Link::bufferedBytes))
           .close("the node's buffers are full");
     }

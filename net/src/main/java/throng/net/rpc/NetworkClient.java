@@ -7,7 +7,6 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.internal.PlatformDependent;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -25,6 +24,7 @@ import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.CallException.Code;
+import throng.net.DirectMemory;
 import throng.net.MemoryBudget;
 import throng.net.loop.Loop;
 import throng.net.loop.NettyLoop;
@@ -48,11 +48,10 @@ public final class NetworkClient implements Network {
   private final Map<Address, PeerChannel> peers = new HashMap<>();
 
   /** For unsent calls, so that a few stalled nodes can't take all of direct memory. */
-  private final MemoryBudget unsent = new MemoryBudget(PlatformDependent.maxDirectMemory() / 4);
+  private final MemoryBudget unsent;
 
   /** Control calls have their own, so that bulk never crowds them out. */
-  private final MemoryBudget unsentControl =
-      new MemoryBudget(PlatformDependent.maxDirectMemory() / 4);
+  private final MemoryBudget unsentControl;
 
   /** These were opened with a certificate that is outdated, and only finish their calls. */
   private final List<PeerChannel> retired = new ArrayList<>();
@@ -67,6 +66,8 @@ public final class NetworkClient implements Network {
       Dispatcher local,
       Greeting greeting)
       throws SSLException {
+    unsent = new MemoryBudget(DirectMemory.forLinks(credentials.role()) / 4);
+    unsentControl = new MemoryBudget(DirectMemory.forLinks(credentials.role()) / 4);
     this.loop = loop;
     this.credentials = credentials;
     this.routes = routes;

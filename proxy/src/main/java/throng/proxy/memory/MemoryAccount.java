@@ -1,6 +1,7 @@
 package throng.proxy.memory;
 
 import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import java.util.EnumSet;
 import java.util.Map;
@@ -23,8 +24,8 @@ public final class MemoryAccount {
   /** A scan's link from one row of a phone to the next. */
   public static final int SCAN_BYTES_A_ROW = Long.BYTES;
 
-  /** One is open, one is being sealed, and a standby may still scan the one before. */
-  private static final int EPOCHS_OF_ROWS = 3;
+  /** One is open, and the one before is being sealed or scanned by its standby. */
+  private static final int EPOCHS_OF_ROWS = 2;
 
   /** What the memory holds. */
   public enum Use {
@@ -44,7 +45,7 @@ public final class MemoryAccount {
    * be done without stops first.
    */
   public enum Claim {
-    /** The tally does what is left. */
+    /** The tally does what is left. It may go further while all tables could be settled at once. */
     EARLY_SCAN(10),
 
     /** The standby scans instead. */
@@ -79,19 +80,22 @@ public final class MemoryAccount {
   }
 
   private final long limit;
+  private final long heapBytes;
   private final AtomicLong addedToHeap = new AtomicLong();
   private volatile long keptOnHeap;
   private final Map<Use, AtomicLong> bytes =
       Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Use.class), use -> new AtomicLong()));
   private final AtomicLong total = new AtomicLong();
 
-  public MemoryAccount(long limit) {
+  /** So many bytes beside a heap of some size. */
+  public MemoryAccount(long limit, long heapBytes) {
     this.limit = limit;
+    this.heapBytes = heapBytes;
   }
 
-  /** The limit beside a heap of some size. The last fifth as much is left to the network. */
-  public static long limitBeside(long heapBytes) {
-    return heapBytes / 5 * 4;
+  /** Beside a heap that is a quarter larger, as when an operator has sized that. */
+  public MemoryAccount(long limit) {
+    this(limit, LongMath.saturatedAdd(limit, limit / 4));
   }
 
   public long limit() {
@@ -116,7 +120,9 @@ public final class MemoryAccount {
   public boolean fits(Claim claim, long more) {
     boolean ofRows = claim == Claim.REPORTS || claim == Claim.PARCELS;
     long keptForRows = ofRows ? 0 : Math.max(0, leastForRows() - bytes(Use.ROWS));
-    return bytes() + keptForRows + more <= most(claim);
+    boolean harmless =
+        claim == Claim.EARLY_SCAN && bytes(Use.TABLES) <= phones() * TABLE_BYTES_A_PHONE;
+    return bytes() + keptForRows + more <= most(harmless ? Claim.JOURNAL : claim);
   }
 
   /** Whether the tables may grow by so many bytes in a takeover, and leave room to be scanned. */
@@ -170,7 +176,7 @@ public final class MemoryAccount {
 
   /** How many reports an epoch may have, second copies included. */
   public long reports() {
-    return leastForRows() / (EPOCHS_OF_ROWS * Rows.BYTES + SCAN_BYTES_A_ROW);
+    return leastForRows() / (EPOCHS_OF_ROWS * Rows.BYTES);
   }
 
   /** How many phones its tables may have, so that one tally can settle them all. */
@@ -183,7 +189,7 @@ public final class MemoryAccount {
    * hour they are all copied, and another proxy's loss brings more.
    */
   public long mostForVisitors() {
-    return limit / 16 * 5;
+    return heapBytes / 4;
   }
 
   private long most(Claim claim) {

@@ -10,22 +10,23 @@ import throng.proxy.memory.MemoryAccount.Use;
 class MemoryAccountTest {
   private static final long HEAP = 4_000_000_000L;
 
-  private final MemoryAccount account = new MemoryAccount(MemoryAccount.limitBeside(HEAP));
+  private final MemoryAccount account = new MemoryAccount(HEAP / 5 * 4, HEAP);
 
   @Test
   void theLimitsAreThoseOfTheManual() {
-    assertThat(account.reports()).isEqualTo(HEAP / 500);
-    assertThat((double) account.phones() / (double) account.reports()).isBetween(1.75, 1.76);
+    assertThat(account.reports()).isEqualTo(HEAP / 300);
+    assertThat((double) account.phones() / (double) account.reports()).isBetween(1.05, 1.06);
     assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.6, 1.61);
     assertThat(account.mostForVisitors()).isEqualTo(HEAP / 4);
   }
 
   @Test
   void aLongGracesRowsFitBesideTheTables() {
-    account.add(Use.TABLES, account.reports() * 80);
+    account.add(Use.TABLES, HEAP / 500 * 80);
 
-    assertThat(account.reports(7.3)).isEqualTo(account.reports());
-    assertThat(account.roomForRows()).isGreaterThan(73 * account.reports() * Rows.BYTES / 10);
+    assertThat(account.reports(4)).isEqualTo(account.reports());
+    assertThat(account.reports(7.3)).isGreaterThan(HEAP / 500);
+    assertThat(account.roomForRows()).isGreaterThan(73 * HEAP / 500 * Rows.BYTES / 10);
     assertThat(account.reports(64) * 64 * Rows.BYTES).isLessThanOrEqualTo(account.limit() / 2);
   }
 
@@ -35,7 +36,7 @@ class MemoryAccountTest {
       account.add(Use.SCANS, 1 << 20);
     }
 
-    assertThat(account.fits(Claim.REPORTS, 3 * account.reports() * Rows.BYTES)).isTrue();
+    assertThat(account.fits(Claim.REPORTS, 2 * account.reports() * Rows.BYTES)).isTrue();
     assertThat(account.fits(Claim.STANDBY_SCAN, account.limit() / 16)).isTrue();
     assertThat(account.fits(Claim.EARLY_SCAN, 0)).isFalse();
   }

@@ -47,15 +47,16 @@ class VisitorMemoryTest {
   /** A proxy tallies half of its reports, or all of them while the other holder is away. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 0.5"})
-  void aFullEpochOfPhonesThatComeToThreeNestedPlacesFitsTheHeap(boolean flows, double tallied) {
-    MemoryAccount account = new MemoryAccount(12 << 20);
+  void aPhoneForEach500BytesOfHeapMayComeToThreeNestedPlacesAtOnce(boolean flows, double tallied) {
+    long heapBytes = 15 << 20;
+    MemoryAccount account = new MemoryAccount(12 << 20, heapBytes);
     PlaceIndex nested =
         new PlaceIndex(
             new Epochs(10_000),
             IntStream.rangeClosed(1, 3).mapToObj(id -> place(id, 0, id * 200, 0)).toList());
     Visits.Step step = Visits.NONE.step(1, nested, 0, flows);
     step.startCounting();
-    int phones = (int) ((double) account.reports() * tallied);
+    int phones = (int) ((double) heapBytes / 500 * tallied);
     IntStream.range(0, phones).forEach(phone -> come(step, phone, 100));
 
     account.addToHeap(step.addedBytes());

@@ -1,0 +1,79 @@
+package throng.cluster;
+
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * How a proxy's memory is divided. Most of it is beside the heap, where rows and tables are. See
+ * {@code journal/most-of-the-machine.md}.
+ */
+final class ProxyMemory {
+  private static final int HEAP_PART = 5;
+
+  /** A large catalog needs this, whatever the load. */
+  private static final long LEAST_HEAP_BYTES = 1L << 30;
+
+  /** For the system, and the JVM's code, threads and collector. */
+  private static final int SPARE_PART = 12;
+
+  private static final long LEAST_SPARE_BYTES = 512L << 20;
+
+  /** A local cluster's proxies leave the rest to its other nodes, and to feeds. */
+  private static final double LOCAL_SHARE = 0.75;
+
+  private static final Pattern HEAP_SIZE =
+      Pattern.compile("-Xm[sx].*|-XX:(Max|Initial)(HeapSize|RAMPercentage|RAMFraction)=.*");
+  private static final Pattern MAX_RAM =
+      Pattern.compile("-XX:MaxRAM=([0-9]{1,15})([kmgt]?)", Pattern.CASE_INSENSITIVE);
+
+  private final long bytes;
+  private final boolean heapIsGiven;
+
+  /** It has so many bytes, unless the operator's options say otherwise. */
+  ProxyMemory(long usualBytes, List<String> given) {
+    heapIsGiven = given.stream().anyMatch(HEAP_SIZE.asMatchPredicate());
+    bytes =
+        given.stream()
+            .map(MAX_RAM::matcher)
+            .filter(Matcher::matches)
+            .map(ProxyMemory::size)
+            .reduce(usualBytes, (earlier, later) -> later);
+  }
+
+  /** What each of so many proxies has of the machine of a local cluster. */
+  static long localShare(long machineBytes, int proxies) {
+    long share = (long) (LOCAL_SHARE * (double) machineBytes / proxies);
+    return Math.max(share, Math.min(machineBytes, 2 * LEAST_HEAP_BYTES));
+  }
+
+  /** Beside a heap that the operator has sized, the JVM allows as much again. */
+  List<String> options() {
+    if (heapIsGiven) {
+      return List.of("-XX:MaxRAMPercentage=50");
+    }
+    long heap = Math.max(bytes / HEAP_PART, Math.min(bytes / 2, LEAST_HEAP_BYTES));
+    long spare = Math.max(bytes / SPARE_PART, LEAST_SPARE_BYTES);
+    return List.of(
+        "-XX:MaxRAM=" + bytes,
+        percentage("Max", heap),
+        "-XX:MaxDirectMemorySize=" + Math.max(heap, bytes - heap - spare));
+  }
+
+  /** A heap that starts as a part of the memory, within bounds. It yields to a smaller maximum. */
+  String initialHeap(int part, long leastBytes, long mostBytes) {
+    return percentage("Initial", Longs.constrainToRange(bytes / part, leastBytes, mostBytes));
+  }
+
+  private String percentage(String which, long heapBytes) {
+    double percent = Math.min(100, 100.0 * (double) heapBytes / (double) bytes);
+    return String.format(Locale.ROOT, "-XX:%sRAMPercentage=%.3f", which, percent);
+  }
+
+  private static long size(Matcher option) {
+    String unit = option.group(2).toLowerCase(Locale.ROOT);
+    return Long.parseLong(option.group(1)) << (unit.isEmpty() ? 0 : 10 + 10 * "kmgt".indexOf(unit));
+  }
+}
