@@ -12,7 +12,7 @@ import java.util.Optional;
 import throng.client.wire.Parcel;
 import throng.net.CallException;
 import throng.proxy.decisions.Decision;
-import throng.proxy.phones.BufferPool;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.phones.HeldParcel;
 
 /**

@@ -1,4 +1,4 @@
-/** The one account of a proxy's memory, from which its limits follow. */
+/** The one account of a proxy's memory, from which its limits follow, and the pool of it. */
 @NullMarked
 package throng.proxy.memory;
 

@@ -16,7 +16,9 @@ import throng.proxy.flows.Fix;
 import throng.proxy.flows.ShardFlows;
 import throng.proxy.flows.ShardLegs;
 import throng.proxy.flows.StayRule;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.MemoryAccount.Use;
+import throng.proxy.memory.Pages;
 import throng.proxy.places.WatchedPhone;
 
 /**

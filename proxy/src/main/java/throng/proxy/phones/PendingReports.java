@@ -10,7 +10,9 @@ import static throng.proxy.phones.PhoneEntries.WORDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.MemoryAccount.Use;
+import throng.proxy.memory.Pages;
 import throng.proxy.places.WatchedPhone;
 
 /**

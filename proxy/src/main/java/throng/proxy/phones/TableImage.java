@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;

@@ -14,7 +14,7 @@ import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.model.Bounds;
 import throng.model.Place;
-import throng.proxy.phones.BufferPool;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.phones.HeldParcel;
 
 /**

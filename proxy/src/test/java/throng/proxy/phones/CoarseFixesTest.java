@@ -32,6 +32,7 @@ import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.wire.ProxyProtocol.Terms;
 

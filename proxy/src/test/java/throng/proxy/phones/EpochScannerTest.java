@@ -29,6 +29,7 @@ import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.MemoryAccount;
 import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.places.PlaceIndex;

@@ -46,6 +46,7 @@ import throng.model.flows.FlowRules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.flows.FlowSchedule;
 import throng.proxy.flows.ShardLegs;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.wire.Doubts;
 import throng.proxy.wire.ProxyProtocol.Terms;

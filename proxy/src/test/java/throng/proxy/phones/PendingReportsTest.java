@@ -21,6 +21,7 @@ import throng.model.ClockSource;
 import throng.model.Parameters;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.places.WatchedPhone;
 import throng.proxy.wire.ProxyProtocol.Terms;

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import throng.client.Verdict;
 import throng.proxy.flows.ShardFlows;
 import throng.proxy.flows.ShardLegs;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.MemoryAccount;
 import throng.proxy.memory.MemoryAccount.Claim;
 import throng.proxy.memory.MemoryAccount.Use;

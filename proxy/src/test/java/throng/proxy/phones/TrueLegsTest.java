@@ -50,6 +50,7 @@ import throng.model.flows.LegKind;
 import throng.model.flows.ZoneTree;
 import throng.proxy.catalog.Geography;
 import throng.proxy.flows.FlowSchedule;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.wire.Doubts;
 import throng.proxy.wire.ProxyProtocol.Terms;

@@ -1,4 +1,4 @@
-package throng.proxy.phones;
+package throng.proxy.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;

@@ -1,4 +1,4 @@
-package throng.proxy.phones;
+package throng.proxy.memory;
 
 import static org.agrona.UnsafeAccess.UNSAFE;
 
@@ -18,7 +18,7 @@ import throng.proxy.memory.MemoryAccount.Use;
  * <p>It checks each index once, and then goes by address. A buffer's further checks take so many
  * instructions that only half as many cache misses overlap. See {@code journal/a-reports-cost.md}.
  */
-final class Pages {
+public final class Pages {
   private static final int PAGE_LONGS = BufferPool.PAGE_BYTES / Long.BYTES;
   private static final int MASK = PAGE_LONGS - 1;
   private static final int SHIFT = Integer.numberOfTrailingZeros(PAGE_LONGS);
@@ -35,51 +35,51 @@ final class Pages {
   @SuppressWarnings("UnusedVariable")
   private long fetched;
 
-  Pages(BufferPool pool, Use use) {
+  public Pages(BufferPool pool, Use use) {
     this.use = use;
     this.pool = pool;
   }
 
   /** It holds until the array grows or is trimmed. */
-  long address(int index) {
+  public long address(int index) {
     return addresses[Objects.checkIndex(index, capacity) >>> SHIFT]
         + (long) (index & MASK) * Long.BYTES;
   }
 
   /** The long so many after an {@link #address}, which must be in the same cache line. */
-  static long load(long address, int word) {
+  public static long load(long address, int word) {
     return UNSAFE.getLong(address + (long) word * Long.BYTES);
   }
 
-  static void store(long address, int word, long value) {
+  public static void store(long address, int word, long value) {
     UNSAFE.putLong(address + (long) word * Long.BYTES, value);
   }
 
-  long get(int index) {
+  public long get(int index) {
     return UNSAFE.getLong(address(index));
   }
 
-  void set(int index, long value) {
+  public void set(int index, long value) {
     UNSAFE.putLong(address(index), value);
   }
 
-  int getInt(int index) {
+  public int getInt(int index) {
     return UNSAFE.getInt(address(index >>> 1) + (index & 1L) * Integer.BYTES);
   }
 
-  void setInt(int index, int value) {
+  public void setInt(int index, int value) {
     UNSAFE.putInt(address(index >>> 1) + (index & 1L) * Integer.BYTES, value);
   }
 
   /** Fills all its room with zeros. */
-  void clear() {
+  public void clear() {
     for (int page = 0; page < buffers.size(); page++) {
       UNSAFE.setMemory(addresses[page], buffers.get(page).capacity(), (byte) 0);
     }
   }
 
   /** Copies out four longs, from a multiple of four. A loop takes twice as long. */
-  void getFour(int index, long[] into, int at) {
+  public void getFour(int index, long[] into, int at) {
     long address = address(index & -4);
     into[at] = UNSAFE.getLong(address);
     into[at + 1] = UNSAFE.getLong(address + Long.BYTES);
@@ -88,7 +88,7 @@ final class Pages {
   }
 
   /** Undoes {@link #getFour}. */
-  void setFour(int index, long[] from, int at) {
+  public void setFour(int index, long[] from, int at) {
     long address = address(index & -4);
     UNSAFE.putLong(address, from[at]);
     UNSAFE.putLong(address + Long.BYTES, from[at + 1]);
@@ -97,7 +97,7 @@ final class Pages {
   }
 
   /** Brings the longs at some multiples of a stride into the cache. */
-  void fetch(int[] multiples, int count, int stride) {
+  public void fetch(int[] multiples, int count, int stride) {
     if (capacity <= PAGE_LONGS) {
       return;
     }
@@ -112,7 +112,7 @@ final class Pages {
    * Brings so many addresses into the cache. Java has no prefetch, but the misses of a loop that
    * does nothing else overlap. Even finding the addresses there costs a third more.
    */
-  void touch(long[] some, int count) {
+  public void touch(long[] some, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += UNSAFE.getLong(some[i]);
@@ -121,13 +121,13 @@ final class Pages {
   }
 
   /** Copies in the first so many longs of an array, and makes room for them. */
-  void put(int index, long[] from, int count) {
+  public void put(int index, long[] from, int count) {
     reserve(index + count);
     copy(index, from, 0, count, true);
   }
 
   /** Copies out so many longs. */
-  void copyOut(int index, long[] into, int at, int count) {
+  public void copyOut(int index, long[] into, int at, int count) {
     copy(index, into, at, count, false);
   }
 
@@ -147,14 +147,14 @@ final class Pages {
   }
 
   /** Makes room for so many longs in all. */
-  void reserve(int longs) {
+  public void reserve(int longs) {
     while (longs > capacity) {
       grow(longs);
     }
   }
 
   /** Gives back the pages that so many longs don't need. */
-  void trim(int longs) {
+  public void trim(int longs) {
     int kept = (longs + MASK) >>> SHIFT;
     if (kept < buffers.size()) {
       List<ByteBuffer> spare = buffers.subList(kept, buffers.size());

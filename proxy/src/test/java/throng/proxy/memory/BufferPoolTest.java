@@ -1,4 +1,4 @@
-package throng.proxy.phones;
+package throng.proxy.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import throng.proxy.memory.MemoryAccount;
 import throng.proxy.memory.MemoryAccount.Claim;
 import throng.proxy.memory.MemoryAccount.Use;
 

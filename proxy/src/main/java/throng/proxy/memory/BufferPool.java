@@ -1,4 +1,4 @@
-package throng.proxy.phones;
+package throng.proxy.memory;
 
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
@@ -13,7 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.agrona.BufferUtil;
 import org.jspecify.annotations.Nullable;
-import throng.proxy.memory.MemoryAccount;
 import throng.proxy.memory.MemoryAccount.Claim;
 import throng.proxy.memory.MemoryAccount.Use;
 
@@ -25,7 +24,7 @@ import throng.proxy.memory.MemoryAccount.Use;
  * journal/large-epochs.md}.
  */
 public final class BufferPool {
-  static final int SLAB_BYTES = 256 << 10;
+  public static final int SLAB_BYTES = 256 << 10;
 
   /** An arena that has had less than this stays on the heap, where it wastes no slab. */
   private static final int SMALL_BYTES = SLAB_BYTES / 8;
