@@ -55,6 +55,7 @@ public record GridRoute(
     StorageReaders readers,
     ForecastReader forecasts,
     BatchExecutor batches,
+    CellMeanCache cellMeans,
     Supplier<Scales> scales)
     implements RequestPipeline.Handler {
   @Override
@@ -225,7 +226,7 @@ public record GridRoute(
     return caller.spend(
         Cost.ofMeans(question.cells() - question.hidden().size(), whole.length(), steps.size()),
         worker ->
-            new PeriodMapReader(loop, readers, question, steps, worker)
+            new PeriodMapReader(loop, readers, cellMeans, question, steps, worker)
                 .read()
                 .thenCompose(
                     sums ->

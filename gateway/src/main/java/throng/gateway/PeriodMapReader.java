@@ -5,11 +5,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,10 +62,19 @@ final class PeriodMapReader {
   /** Those of a block's cells that one frame serves, and the tiles that they cut or hold whole. */
   private record Ground(Map<Integer, Area> cells, Set<Integer> cut, Set<Integer> whole) {}
 
+  /**
+   * Epochs of one hour, and what its sums are kept under.
+   *
+   * @param firstStep the map's step in which it begins
+   */
+  private record Hour(RulesRun run, int firstStep, CellMeanCache.Hour key) {}
+
   private record BlockIn(int block, ReferenceFrame frame) {}
 
   private final Loop loop;
   private final StorageReaders readers;
+  private final CellMeanCache cache;
+  private final int history;
   private final GridQuestion question;
   private final QuestionWorker worker;
   private final List<Window> steps;
@@ -74,6 +87,7 @@ final class PeriodMapReader {
   PeriodMapReader(
       Loop loop,
       StorageReaders readers,
+      CellMeanCache cache,
       GridQuestion question,
       List<Window> steps,
       QuestionWorker worker) {
@@ -82,6 +96,8 @@ final class PeriodMapReader {
     sums = steps.stream().<Map<Integer, CellMean>>map(step -> new HashMap<>()).toList();
     this.loop = loop;
     this.readers = readers;
+    this.cache = cache;
+    history = readers.follower().history();
     this.question = question;
     this.worker = worker.offLoop();
   }
@@ -162,17 +178,34 @@ final class PeriodMapReader {
         .thenCompose(done -> read(blocks, to, end));
   }
 
-  private List<RulesRun> byHour(List<EpochSummary> summaries) {
+  private List<Hour> byHour(List<EpochSummary> summaries) {
     int hour = question.frame().epochsPerSpan();
     return Multimaps.asMap(Multimaps.index(summaries, each -> Math.floorDiv(each.epoch(), hour)))
         .values()
         .stream()
         .flatMap(some -> RulesRun.split(readers.follower().frames(), some).stream())
+        .map(this::hourOf)
         .toList();
   }
 
+  private Hour hourOf(RulesRun run) {
+    long first = run.present().get(0).epoch();
+    long last = Iterables.getLast(run.present()).epoch();
+    ImmutableLongArray cuts =
+        ImmutableLongArray.builder()
+            .add(first)
+            .addAll(Arrays.stream(starts, stepOf(first) + 1, stepOf(last) + 1))
+            .add(last + 1)
+            .build();
+    return new Hour(
+        run,
+        stepOf(first),
+        new CellMeanCache.Hour(
+            history, worker.key(), question.frame().rules(), cuts, run.present().size()));
+  }
+
   /** It goes block by block, so that only a few blocks' areas are held. */
-  private CompletableFuture<?> read(List<List<Integer>> blocks, List<RulesRun> hours) {
+  private CompletableFuture<?> read(List<List<Integer>> blocks, List<Hour> hours) {
     Map<BlockIn, CompletableFuture<Ground>> grounds = new HashMap<>();
     return Lanes.map(
         loop,
@@ -180,14 +213,57 @@ final class PeriodMapReader {
         blocks.size() * hours.size(),
         task -> {
           int block = task / hours.size();
-          RulesRun hour = hours.get(task % hours.size());
+          List<Integer> cells = blocks.get(block);
+          Hour hour = hours.get(task % hours.size());
+          if (addIfKept(cells, hour)) {
+            return completedFuture(null);
+          }
           grounds.keySet().removeIf(earlier -> earlier.block != block);
           return grounds
               .computeIfAbsent(
-                  new BlockIn(block, hour.frame()),
-                  absent -> worker.compute(() -> ground(blocks.get(block), hour.frame())))
-              .thenCompose(ground -> add(ground, hour));
+                  new BlockIn(block, hour.run.frame()),
+                  absent -> worker.compute(() -> ground(cells, hour.run.frame())))
+              .thenCompose(ground -> count(ground, hour))
+              .thenAccept(means -> cells.forEach(cell -> addNew(cell, hour, means)));
         });
+  }
+
+  private boolean addIfKept(List<Integer> cells, Hour hour) {
+    List<Map<Integer, CellMean>> kept = new ArrayList<>();
+    for (int cell : cells) {
+      Map<Integer, CellMean> means = cache.find(hour.key, question.square(cell));
+      if (means == null) {
+        return false;
+      }
+      kept.add(means);
+    }
+    Streams.forEachPair(cells.stream(), kept.stream(), (cell, means) -> add(cell, hour, means));
+    return true;
+  }
+
+  private void addNew(int cell, Hour hour, Map<Integer, Map<Integer, CellMean>> byCell) {
+    Map<Integer, CellMean> means = byCell.getOrDefault(cell, Map.of());
+    add(cell, hour, means);
+    if (isWorthKeeping(hour)) {
+      cache.keep(hour.key, question.square(cell), means);
+    }
+  }
+
+  /** Cuts between the slots move with every epoch, and would only push the others out. */
+  private boolean isWorthKeeping(Hour hour) {
+    long epochs = Iterables.getLast(steps).end() - starts[0];
+    long means = Math.max(steps.size(), epochs / question.frame().epochsPerSpan());
+    int slot = question.frame().epochs().perSlot();
+    return CellMeanCache.hasRoomFor(means * question.cells())
+        && hour.key.cuts().stream().allMatch(cut -> cut % slot == 0);
+  }
+
+  private void add(int cell, Hour hour, Map<Integer, CellMean> means) {
+    means.forEach(
+        (step, mean) ->
+            sums.get(hour.firstStep + step)
+                .computeIfAbsent(cell, absent -> new CellMean())
+                .add(mean));
   }
 
   private Ground ground(List<Integer> block, ReferenceFrame frame) {
@@ -202,7 +278,9 @@ final class PeriodMapReader {
     return ground;
   }
 
-  private CompletableFuture<Void> add(Ground ground, RulesRun hour) {
+  /** By cell, and then by step, from the hour's first. */
+  private CompletableFuture<Map<Integer, Map<Integer, CellMean>>> count(Ground ground, Hour of) {
+    RulesRun hour = of.run;
     Map<Integer, SampledTile> tiles = new HashMap<>();
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     for (boolean cut : List.of(true, false)) {
@@ -229,19 +307,15 @@ final class PeriodMapReader {
             done ->
                 worker.compute(
                     () ->
-                        CellMean.of(List.copyOf(ground.cells.values()), hour, tiles, this::stepOf)))
-        .thenAccept(
+                        CellMean.of(
+                            List.copyOf(ground.cells.values()),
+                            hour,
+                            tiles,
+                            epoch -> stepOf(epoch) - of.firstStep)))
+        .thenApply(
             means -> {
-              int at = 0;
-              for (int cell : ground.cells.keySet()) {
-                means
-                    .get(at++)
-                    .forEach(
-                        (step, mean) ->
-                            sums.get(step)
-                                .computeIfAbsent(cell, absent -> new CellMean())
-                                .add(mean));
-              }
+              Iterator<Map<Integer, CellMean>> each = means.iterator();
+              return Maps.toMap(ground.cells.keySet(), cell -> each.next());
             });
   }
 }

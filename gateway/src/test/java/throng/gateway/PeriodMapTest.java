@@ -5,18 +5,25 @@ import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.model.PartnerKey;
+import throng.protocol.TileProtocol;
 
 /** The heat map of a stored period, which is summed by tile. */
 class PeriodMapTest {
   private static final int HOUR = 360;
+  private static final int SLOT = 30;
 
   private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  private final Set<Long> hours = new HashSet<>();
 
   /** Its period has epochs of version 1, gaps, a compacted hour and the newest. */
   @ParameterizedTest
@@ -74,5 +81,51 @@ class PeriodMapTest {
       }
     }
     assertThat(people).isPositive();
+  }
+
+  @Test
+  void aMapThatIsMovedReadsOnlyWhatIsNewToItsKey() {
+    cluster.publisher.change(List.of(), List.of(key(GatewayCluster.KEY), key("another")));
+    for (int hour = 0; hour < 4; hour++) {
+      cluster.publisher.publish(START + hour * HOUR, START + hour * HOUR + 2 * SLOT);
+    }
+    cluster.world.runFor(120_000);
+    cluster.world.tap(
+        call ->
+            call.request(TileProtocol.WEIGHTS)
+                .ifPresent(read -> read.request().slices().forEach(its -> hours.add(its.span()))));
+
+    String first = map(0, GatewayCluster.KEY, 0, "1h");
+    assertThat(hours).hasSize(3);
+    assertThat(map(0, GatewayCluster.KEY, 0, "1h")).isEqualTo(first);
+    assertThat(hours).isEmpty();
+    assertThat(map(0, "another", 0, "1h")).isEqualTo(first);
+    assertThat(hours).hasSize(3);
+
+    // The other gateway has kept nothing.
+    String later = map(1, GatewayCluster.KEY, 1, "1h");
+    assertThat(map(0, GatewayCluster.KEY, 1, "1h")).isEqualTo(later).isNotEqualTo(first);
+    assertThat(hours).hasSize(1);
+    String finer = map(1, "another", 1, "5m");
+    map(0, GatewayCluster.KEY, 0, "5m");
+    assertThat(map(0, GatewayCluster.KEY, 1, "5m")).isEqualTo(finer);
+    assertThat(hours).hasSize(1);
+  }
+
+  /** Of three hours. It first forgets which were read. */
+  private String map(int gateway, String key, int hour, String step) {
+    hours.clear();
+    String body =
+        "{'cell':400,'bbox':[10.07,45.05,10.09,45.06],'from':'%s','to':'%s','step':'%s'}"
+            .formatted(time(START + hour * HOUR), time(START + (hour + 2) * HOUR + 2 * SLOT), step);
+    GatewayCluster.Reply reply =
+        cluster.world.await(
+            cluster.send(gateway, GatewayCluster.request(key, "POST", "/v1/grid", body)));
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+    return reply.text();
+  }
+
+  private static PartnerKey key(String name) {
+    return new PartnerKey(name, PartnerKey.hashOf(name), 1e6, 1e9, false);
   }
 }

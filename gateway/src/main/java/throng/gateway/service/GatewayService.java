@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.DoubleSupplier;
 import throng.gateway.BatchExecutor;
 import throng.gateway.BatchRoute;
+import throng.gateway.CellMeanCache;
 import throng.gateway.CountExecutor;
 import throng.gateway.CountRoute;
 import throng.gateway.GridRoute;
@@ -89,7 +90,13 @@ public final class GatewayService implements Service {
     pipeline.onQuestion(
         "/v1/grid",
         new GridRoute(
-            context.loop(), parameters, readers, forecasts, batches, countExecutor::scales));
+            context.loop(),
+            parameters,
+            readers,
+            forecasts,
+            batches,
+            new CellMeanCache(readers.heap()),
+            countExecutor::scales));
     pipeline.onAddress("/v1/metrics", new MetricsRoute(readers, batches));
     pipeline.on(
         "GET",
