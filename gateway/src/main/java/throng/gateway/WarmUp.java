@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import throng.gateway.partner.Partners;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.ManifestFollower;
@@ -15,6 +16,7 @@ import throng.gateway.read.SnapshotCache;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.StoredRange;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.zones.TimeZones;
 import throng.model.Partitions;
 import throng.model.PartnerKey;
 import throng.model.Place;
@@ -30,8 +32,9 @@ import throng.net.loop.Loop;
  * summaries, and warm every storage server. The last ones learn from earlier days, and a {@link
  * PastSweep} then reads the rest of those.
  *
- * <p>A gateway of an empty cluster is ready at once, and does the same after the first data. {@code
- * journal/cold-gateway.md} has the measurements.
+ * <p>A gateway of an empty cluster does the same after the first data, and is ready before that. A
+ * country's first rehearses on a {@link MadeUpTown}, since its load comes while cold proxies need
+ * the cores. {@code journal/cold-gateway.md} has the measurements.
  */
 public final class WarmUp {
   public static final long MAX_MILLIS = 30_000;
@@ -75,6 +78,7 @@ public final class WarmUp {
   private long admittedBefore;
   private long untilMillis = Long.MAX_VALUE;
   private boolean startedEmpty;
+  private boolean inTown;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   public WarmUp(
@@ -101,6 +105,9 @@ public final class WarmUp {
     if (!readers.follower().majority().everHeard()) {
       loop.schedule(WAIT_MILLIS, this::start);
     } else if (readers.follower().range().isEmpty()) {
+      if (!startedEmpty && readers.follower().frame().rules().bounds().coversACountry()) {
+        rehearseWithoutData();
+      }
       startedEmpty = true;
       loop.schedule(LOOK_MILLIS, this::start);
     } else if (startedEmpty) {
@@ -108,6 +115,38 @@ public final class WarmUp {
     } else {
       rehearse();
     }
+  }
+
+  private void rehearseWithoutData() {
+    ReferenceFrame frame = readers.follower().frame();
+    TimeZones zones = TimeZones.of(readers.follower().catalog());
+    long span = Math.floorDiv(frame.epochs().at(loop.wallMillis()), frame.epochsPerSpan());
+    long until = loop.elapsedMillis() + MAX_MILLIS;
+    inTown = true;
+    loop.when(
+        loop.offload(() -> new MadeUpTown(frame, zones, span)),
+        town -> nextInTown(town, MAX_QUESTIONS, until),
+        this::leaveTown);
+  }
+
+  /** It ends with the first data, since partners' own questions then need the cores. */
+  private void nextInTown(MadeUpTown town, int left, long until) {
+    inTown =
+        left > 0
+            && !ended.isDone()
+            && loop.elapsedMillis() <= until
+            && readers.follower().range().isEmpty();
+    if (inTown) {
+      loop.when(
+          loop.offload(town::answerOne),
+          answer -> nextInTown(town, left - 1, until),
+          this::leaveTown);
+    }
+  }
+
+  private void leaveTown(Throwable failure) {
+    inTown = false;
+    LoggerFactory.getLogger(WarmUp.class).warn("could not warm up", failure);
   }
 
   private void rehearse() {
@@ -123,6 +162,10 @@ public final class WarmUp {
 
   /** Whether a load balancer should still hold off. */
   public boolean delaysReadiness() {
+    return inTown || awaitsRehearsal();
+  }
+
+  private boolean awaitsRehearsal() {
     return !startedEmpty
         && !ended.isDone()
         && loop.elapsedMillis() - PastSweep.MAX_MILLIS <= untilMillis;
@@ -238,7 +281,7 @@ public final class WarmUp {
   }
 
   private void sweep() {
-    if (delaysReadiness()) {
+    if (awaitsRehearsal()) {
       sweep.repeatAfterOutages();
       loop.when(sweep.run(), done -> end(), failure -> end());
     } else {

@@ -1,13 +1,24 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.BOUNDS;
 import static throng.gateway.GatewayCluster.START;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import throng.gateway.service.GatewayService;
+import throng.index.geometry.ReferenceFrames;
+import throng.index.zones.TimeZones;
+import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
+import throng.model.Json;
+import throng.model.Parameters;
 import throng.net.node.NodeStatus;
 
 class WarmUpTest {
@@ -78,6 +89,40 @@ class WarmUpTest {
     assertThat(cluster.count("{'place':'Quay Station','from':'-1m','to':'now'}").status())
         .isEqualTo(200);
     assertThat(fanOuts).isZero();
+  }
+
+  @Test
+  void aCountrysGatewayRehearsesOnAMadeUpTownWhichNoAnswerShows() {
+    Parameters country = Parameters.defaults(new Bounds(4, 41, 16, 49), ClockSource.FEED);
+    GatewayCluster empty = new GatewayCluster(2, country);
+    GatewayService gateway = empty.gateways.get(0).service();
+    assertThat(gateway.status().problems()).singleElement().asString().contains("warming up");
+    assertThat(empty.count("{'area':%s}".formatted(GatewayCluster.polygon(BOUNDS))).status())
+        .isEqualTo(503);
+
+    empty.publisher.publishGap(START);
+    empty.world.runFor(100);
+    assertThat(gateway.status().ready()).isTrue();
+  }
+
+  @Test
+  void aMadeUpTownHasPeopleInItsPastAndItsFuture() throws IOException {
+    ReferenceFrames frames = new ReferenceFrames(cluster.world.parameters());
+    MadeUpTown town =
+        new MadeUpTown(
+            frames.of(frames.parameters().initialRules()),
+            TimeZones.of(cluster.world.catalog()),
+            500_000);
+    List<JsonNode> answers = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      answers.add(Json.MAPPER.readTree(town.answerOne()));
+    }
+
+    assertThat(answers)
+        .filteredOn(answer -> answer.at("/mean/estimate/value").asDouble() > 0)
+        .hasSizeGreaterThan(150)
+        .extracting(answer -> answer.get("closed").asBoolean())
+        .contains(true, false);
   }
 
   @Test

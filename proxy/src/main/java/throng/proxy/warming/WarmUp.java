@@ -9,7 +9,6 @@ import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.model.Wgs84;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.Decision;
@@ -23,9 +22,6 @@ import throng.proxy.decisions.LedgerClient;
 public final class WarmUp {
   /** Fewer phones on one proxy are in time even on cold code. */
   private static final long MANY_PHONES = 2_000_000;
-
-  /** More than any city. */
-  private static final double COUNTRY_SQUARE_KM = 20_000;
 
   /** An entry, its index, an undo log and two epochs' rows. */
   private static final int BYTES_A_PHONE = 150;
@@ -63,7 +59,7 @@ public final class WarmUp {
   /** Those of one proxy, if they may be many. They are 0 if the ledger has none to go by. */
   static OptionalLong phonesToExpect(long lastPhones, int proxies, Bounds bounds) {
     long own = lastPhones * HOLDERS / Math.max(HOLDERS, proxies);
-    return own >= MANY_PHONES || (lastPhones == 0 && isCountry(bounds))
+    return own >= MANY_PHONES || (lastPhones == 0 && bounds.coversACountry())
         ? OptionalLong.of(own)
         : OptionalLong.empty();
   }
@@ -94,12 +90,5 @@ public final class WarmUp {
   private static long offeredPhones(Decision decision) {
     long counted = decision.shards().stream().mapToLong(Decision.Shard::phones).sum();
     return counted * Shedding.ALL / decision.admitted();
-  }
-
-  private static boolean isCountry(Bounds bounds) {
-    double latitude = (bounds.south() + bounds.north()) / 2;
-    double width = (bounds.east() - bounds.west()) * Wgs84.metresPerDegreeOfLongitude(latitude);
-    double height = (bounds.north() - bounds.south()) * Wgs84.metresPerDegreeOfLatitude(latitude);
-    return width * height / 1e6 >= COUNTRY_SQUARE_KM;
   }
 }
