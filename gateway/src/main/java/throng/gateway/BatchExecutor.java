@@ -74,14 +74,16 @@ public final class BatchExecutor {
    * {@code "*"} takes in the places whose counting has yet to begin.
    */
   public CompletableFuture<List<Batch.Item>> items(Caller caller, Batch batch, Window window) {
-    return (batch.listed() != null ? completedFuture(batch.listed()) : places.all(caller, window))
+    return (batch.listed() != null
+            ? completedFuture(List.copyOf(batch.listed()))
+            : places.all(caller, window))
         .thenCompose(items -> checked(caller, batch, items, window));
   }
 
   /** What a watch of a batch compares with its threshold in a window's newest epoch. */
   public CompletableFuture<WatchedItems> watched(Caller caller, Batch batch, Window window) {
     return batch.listed() != null
-        ? completedFuture(new WatchedItems(batch.listed(), List.of()))
+        ? completedFuture(new WatchedItems(List.copyOf(batch.listed()), List.of()))
         : places.watched(caller, window);
   }
 

@@ -86,7 +86,6 @@ public final class BatchRoute implements RequestPipeline.Handler {
 
   private CompletableFuture<Response> answer(
       Caller caller, Request request, Batch batch, Window window) {
-    Footprint.reserve(request.memory(), Footprint.ofKept(request.body(), batch));
     AnswerFormat format = AnswerFormat.of(request, formats());
     if (batch.terms().additions().flat() && format != AnswerFormat.GEOJSON) {
       throw Problem.invalid("flat", "is a form of GeoJSON, so ask with format=geojson");
@@ -125,8 +124,6 @@ public final class BatchRoute implements RequestPipeline.Handler {
 
   private CompletableFuture<Response> workOut(
       Caller caller, Request request, Batch batch, Asking asking) {
-    // The batch's own reservation covers its items now, and the key's share is needed for the text.
-    Footprint.reserve(request.memory(), Footprint.ofKept(request.body()));
     BatchWriter writer = new BatchWriter(asking.format, batch.terms());
     BiFunction<Batch.Item, ItemAnswer, byte[]> write = (item, answer) -> writer.write(answer);
     Reservation held = request.memory().another();

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster.Reply;
 import throng.gateway.question.Footprint;
 import throng.net.MemoryBudget;
@@ -87,9 +86,8 @@ class QuestionMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("core-91: a watch's list and its event together overfill the key's share")
   void aWatchIsNotChargedTwiceForItsList() {
-    assertThat(askWithRoomFor(askRoomy().text(), "/v1/watch").status()).isNotEqualTo(429);
+    assertThat(askWithRoomFor(askRoomy().text(), "/v1/watch").status()).isEqualTo(200);
   }
 
   private Reply askRoomy() {

@@ -70,16 +70,23 @@ final class BoundedWait {
     if (queue.waiting(key) >= pace.mostWaiting) {
       throw overloaded();
     }
+    long last = now + MAX_WAIT_MILLIS;
     return queue.run(
         key,
         lanes,
+        last,
         () -> {
-          if (millis.getAsLong() - now > MAX_WAIT_MILLIS) {
+          if (millis.getAsLong() > last) {
             throw overloaded();
           }
           pace.started++;
           return job.get();
         });
+  }
+
+  /** Refuses the jobs that have waited too long. Slow work would otherwise keep them waiting. */
+  void refuseOverdue() {
+    queue.refuseOverdue(millis.getAsLong(), BoundedWait::overloaded);
   }
 
   boolean hasRoom(String key, long lanes) {

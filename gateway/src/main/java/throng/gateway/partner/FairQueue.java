@@ -1,8 +1,10 @@
 package throng.gateway.partner;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +15,7 @@ import java.util.function.Supplier;
  * lane.
  */
 final class FairQueue {
-  private record Waiting(long weight, CompletableFuture<Void> turn) {}
+  private record Waiting(long weight, long lastMillis, CompletableFuture<Void> turn) {}
 
   private static final class Share {
     final Deque<Waiting> waiting = new ArrayDeque<>();
@@ -41,13 +43,24 @@ final class FairQueue {
 
   /** The same for a job that takes several lanes, or all of its key's if it wants more. */
   <T> CompletableFuture<T> run(String key, long wanted, Supplier<CompletableFuture<T>> job) {
+    return run(key, wanted, Long.MAX_VALUE, job);
+  }
+
+  /** The same for a job that {@link #refuseOverdue} takes out if it still waits after some time. */
+  <T> CompletableFuture<T> run(
+      String key, long wanted, long lastMillis, Supplier<CompletableFuture<T>> job) {
     Share share = shares.computeIfAbsent(key, name -> new Share());
     long weight = Math.min(wanted, lanesPerKey);
-    Waiting next = new Waiting(weight, new CompletableFuture<>());
+    Waiting next = new Waiting(weight, lastMillis, new CompletableFuture<>());
     CompletableFuture<T> result =
         next.turn
             .thenCompose(now -> job.get())
-            .whenComplete((value, failure) -> leave(share, weight));
+            .whenComplete(
+                (value, failure) -> {
+                  if (!next.turn.isCompletedExceptionally()) {
+                    leave(share, weight);
+                  }
+                });
     if (waiting == 0 && fits(share, weight)) {
       start(share, next);
     } else {
@@ -56,6 +69,20 @@ final class FairQueue {
       dispatch();
     }
     return result;
+  }
+
+  /** Fails the jobs that are past their time. Each key's must have come in the order of those. */
+  void refuseOverdue(long nowMillis, Supplier<RuntimeException> refusal) {
+    List<Waiting> overdue = new ArrayList<>();
+    for (Share share : shares.values()) {
+      while (!share.waiting.isEmpty() && share.waiting.element().lastMillis < nowMillis) {
+        overdue.add(share.waiting.remove());
+      }
+    }
+    waiting -= overdue.size();
+    overdue.forEach(job -> job.turn.completeExceptionally(refusal.get()));
+    // A lighter one may have waited behind them.
+    dispatch();
   }
 
   /** Whether such a job would start at once. */

@@ -1,6 +1,7 @@
 package throng.gateway.partner;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,6 +51,9 @@ public final class QuestionScheduler {
   /** For the shapes of all requests under way. One key may use a quarter. */
   private static final long MAX_SHAPE_BYTES = MemoryBudget.partOfMemory(16);
 
+  /** How often it looks for questions that have waited too long. */
+  private static final long OVERDUE_MILLIS = 1000;
+
   private record Inline(QuestionWorker offLoop) implements QuestionWorker {
     @Override
     public String key() {
@@ -90,6 +94,8 @@ public final class QuestionScheduler {
     reading =
         new BoundedWait(
             loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, readersPerKey(loop)));
+    List<BoundedWait> waits = List.of(wholes, spare, repeats, heavy, reading);
+    loop.repeat(OVERDUE_MILLIS, () -> waits.forEach(BoundedWait::refuseOverdue));
   }
 
   /** Each read takes two turns of the loop, so with too few a busy loop caps a key's questions. */

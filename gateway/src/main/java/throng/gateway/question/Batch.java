@@ -6,9 +6,11 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.RandomAccess;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
@@ -80,15 +82,44 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
       throw Problem.invalid("places", "must be a list of names or ids, or \"*\" for all");
     }
     requireFew("places", places.size(), Limits.MAX_BATCH_PLACES);
-    List<Item> items = new ArrayList<>();
-    for (JsonNode place : places) {
-      String path = "places[" + items.size() + "]";
+    StringBuilder ids = new StringBuilder();
+    int[] starts = new int[places.size() + 1];
+    for (int at = 0; at < places.size(); at++) {
+      JsonNode place = places.get(at);
       if (!place.isTextual() && !place.isIntegralNumber()) {
-        throw Problem.invalid(path, "must be a place's name or id");
+        throw Problem.invalid(ListedPlaces.path(at), "must be a place's name or id");
       }
-      items.add(Item.named(path, place.asText()));
+      starts[at + 1] = ids.append(place.asText()).length();
     }
-    return items;
+    return new ListedPlaces(ids.toString(), starts);
+  }
+
+  /**
+   * Takes little more than its text, since a watch keeps it between events. It makes an item anew
+   * each time, so work on them starts with a copy.
+   */
+  private static final class ListedPlaces extends AbstractList<Item> implements RandomAccess {
+    private final String ids;
+    private final int[] starts;
+
+    ListedPlaces(String ids, int[] starts) {
+      this.ids = ids;
+      this.starts = starts;
+    }
+
+    static String path(int at) {
+      return "places[" + at + "]";
+    }
+
+    @Override
+    public Item get(int at) {
+      return Item.named(path(at), ids.substring(starts[at], starts[at + 1]));
+    }
+
+    @Override
+    public int size() {
+      return starts.length - 1;
+    }
   }
 
   private static Batch areas(ReferenceFrame frame, JsonNode areas, Terms terms) {

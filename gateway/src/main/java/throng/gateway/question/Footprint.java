@@ -7,9 +7,6 @@ public final class Footprint {
   /** A question that waits for its turn, without its shape, which is charged once it is known. */
   public static final int OF_ANY_REQUEST = 24 << 10;
 
-  /** A listed item: its name, its path and its place in the list. */
-  private static final int BYTES_PER_LISTED_ITEM = 160;
-
   /** An item that is under way, with its place in each list and a share of a swept answer. */
   private static final int BYTES_PER_ITEM = 500;
 
@@ -88,12 +85,6 @@ public final class Footprint {
   /** A request that keeps its head, and its body both as it came and as a tree. */
   public static long ofKept(byte[] body) {
     return BYTES_PER_HEAD + (long) BYTES_PER_KEPT_BYTE * body.length;
-  }
-
-  /** The same once the body has been read. A list of short ids comes to far more than its text. */
-  public static long ofKept(byte[] body, Batch batch) {
-    int items = batch.listed() == null ? 0 : batch.listed().size();
-    return Math.max(ofKept(body), body.length + (long) BYTES_PER_LISTED_ITEM * items);
   }
 
   /**

@@ -85,8 +85,6 @@ public final class WatchRoute implements RequestPipeline.Handler {
 
   private CompletableFuture<WatchEvent> first(
       Caller caller, Subscription asked, Optional<Instant> last) {
-    Request request = asked.request();
-    Footprint.reserve(request.memory(), Footprint.ofKept(request.body(), asked.watch().batch()));
     WindowResolver resolver = readers.resolver();
     KeyScope scope = caller.key().scope();
     return resolver

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.gateway.GatewayCluster;
 import throng.gateway.memory.HeapAccount;
 import throng.model.ClockSource;
@@ -67,12 +66,20 @@ class QuestionSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail("core-89: a board that has waited too long is refused only when its turn comes")
   void aBoardWaitsForRoomNoLongerThanItMay() {
     scheduler.runWhole("key", WHOLE_SHARE, false, () -> counted);
     CompletableFuture<String> next = scheduler.runWhole("key", WHOLE_SHARE, false, () -> counted);
     world.runFor(20_000);
-    assertThat(next).isDone();
+    assertThat(next).isCompletedExceptionally();
+
+    // The refused one neither runs later, nor gives back room that it never had.
+    CompletableFuture<String> held = new CompletableFuture<>();
+    scheduler.runWhole("key", WHOLE_SHARE, false, () -> held);
+    CompletableFuture<String> last = scheduler.runWhole("key", WHOLE_SHARE, false, () -> counted);
+    counted.complete("first");
+    assertThat(last).isNotDone();
+    held.complete("second");
+    assertThat(last).isCompletedWithValue("first");
   }
 
   /** A cold gateway's loop can't count a city's questions alone, and would have to refuse some. */
