@@ -32,7 +32,7 @@ public final class ExcludedMarks {
   }
 
   public static Answer add(Answer answer, QuestionPlan plan, ExcludedShares shares) {
-    return new ExcludedMarks(plan, shares).mark(answer);
+    return shares.isEmpty() ? answer : new ExcludedMarks(plan, shares).mark(answer);
   }
 
   public static boolean isAll(@Nullable BigDecimal share) {

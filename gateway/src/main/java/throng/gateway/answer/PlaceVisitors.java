@@ -44,6 +44,11 @@ public record PlaceVisitors(PlaceAnswer all, long first, PlaceAnswer there, Plac
             (first, others) -> Stream.concat(Stream.of(first), others.stream()).toList());
   }
 
+  /** Those of one window, on this thread. */
+  public static Optional<PlaceVisitors> of(Area outline, PlaceHours hours, Window window) {
+    return of(PlaceEstimator.answers(outline, hours), window);
+  }
+
   private static Optional<PlaceVisitors> of(PlaceAnswers place, Window window) {
     return of(
         place,

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.ForecastInputs;
@@ -113,7 +114,7 @@ public final class ForecastReader {
    * The {@link UsualLevel} of each point of a plan's series, or of its whole window if it has none.
    * It is null where no earlier week has data from the {@code earliest} epoch on.
    */
-  public CompletableFuture<List<Answer.Usual>> usual(
+  public CompletableFuture<Supplier<List<Answer.Usual>>> usual(
       QuestionPlan plan, ZoneId zone, long earliest, QuestionWorker worker) {
     return usualReader(plan, zone, earliest).thenCompose(reader -> reader.read(worker));
   }
@@ -369,17 +370,16 @@ public final class ForecastReader {
     int mostDays = Iterables.getLast(daysAgo, 0);
     // Whoever skips days, because each is dear, can't afford every epoch of any.
     boolean betweenMarks = daysAgo.size() == mostDays;
+    Days kind = new Days(readers.follower().history(), hour, zone, daysAgo, slots.firstHour());
+    TrainingSet known = earlierDays.getIfPresent(kind);
     TrainingSet days =
-        earlierDays
-            .asMap()
-            .computeIfAbsent(
-                new Days(readers.follower().history(), hour, zone, daysAgo, slots.firstHour()),
-                absent ->
-                    new TrainingSet(
-                        slots,
-                        hour,
-                        Precedents.days(hour, zone, daysAgo).within(keptMillis),
-                        betweenMarks));
+        known != null
+            ? known
+            : new TrainingSet(
+                slots, hour, Precedents.days(hour, zone, daysAgo).within(keptMillis), betweenMarks);
+    if (known == null) {
+      earlierDays.put(kind, days);
+    }
     return Precedents.events(epochs.start(newest), events)
         .map(earlier -> earlier.within(keptMillis).latest(daysAgo.size()))
         .map(earlier -> earlier.withPatterns(hour, zone, events, mostDays))

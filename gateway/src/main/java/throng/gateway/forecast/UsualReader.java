@@ -2,9 +2,11 @@ package throng.gateway.forecast;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.gateway.answer.Answer.Usual;
@@ -55,16 +57,22 @@ record UsualReader(
         .sum();
   }
 
-  CompletableFuture<List<Usual>> read(QuestionWorker worker) {
-    CompletableFuture<Sums> read = completedFuture(new Sums((int) Math.max(1, plan.points())));
+  /** Getting the levels is the work of making them, on any thread. */
+  CompletableFuture<Supplier<List<Usual>>> read(QuestionWorker worker) {
+    List<People> byPart = new ArrayList<>();
+    CompletableFuture<Void> read = completedFuture(null);
     for (Part part : plan.parts()) {
-      read =
-          read.thenCompose(
-              sums ->
-                  people(part, worker)
-                      .thenCompose(people -> worker.compute(() -> add(part, people, sums))));
+      read = read.thenCompose(done -> people(part, worker)).thenAccept(byPart::add);
     }
-    return read.thenApply(Sums::levels);
+    return read.thenApply(done -> () -> levels(byPart));
+  }
+
+  private List<Usual> levels(List<People> byPart) {
+    Sums sums = new Sums((int) Math.max(1, plan.points()));
+    for (int part = 0; part < byPart.size(); part++) {
+      add(plan.parts().get(part), byPart.get(part), sums);
+    }
+    return sums.levels();
   }
 
   private CompletableFuture<People> people(Part part, QuestionWorker worker) {
@@ -77,7 +85,7 @@ record UsualReader(
         worker);
   }
 
-  private Sums add(Part part, People people, Sums sums) {
+  private void add(Part part, People people, Sums sums) {
     stretches(part)
         .forEach(
             each -> {
@@ -86,7 +94,6 @@ record UsualReader(
               sums.withheld[each.point] +=
                   each.shareOfPoint * level.share(each.first, each.end, allowed(people::withheld));
             });
-    return sums;
   }
 
   private LongToDoubleFunction allowed(LongToDoubleFunction people) {

@@ -49,6 +49,11 @@ public final class ExcludedShares {
     };
   }
 
+  /** Whether nothing was ever excluded. */
+  public boolean isEmpty() {
+    return exclusions.isEmpty();
+  }
+
   /** For the shapes that lie within a rectangle. */
   public View in(ReferenceFrame frame, Rectangle rectangle) {
     ExcludedGround ground =

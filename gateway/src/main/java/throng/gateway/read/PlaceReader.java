@@ -186,9 +186,12 @@ public final class PlaceReader {
       some.forEach(each -> epochs.set((int) (each.epoch() - first)));
     }
     Run run = new Run(partition, epochs, Equivalence.identity().wrap(Iterables.getLast(some)));
-    return emptyHours
-        .asMap()
-        .computeIfAbsent(run, absent -> PlaceHour.of(partition, span, first, some));
+    PlaceHour hour = emptyHours.getIfPresent(run);
+    if (hour == null) {
+      hour = PlaceHour.of(partition, span, first, some);
+      emptyHours.put(run, hour);
+    }
+    return hour;
   }
 
   private Optional<List<SliceResult<PlaceColumn>>> atHand(int place, Slice slice) {

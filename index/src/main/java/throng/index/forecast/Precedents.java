@@ -1,6 +1,5 @@
 package throng.index.forecast;
 
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Epochs;
 
@@ -28,7 +28,7 @@ public record Precedents(boolean ofEvents, List<Precedent> all, Map<Long, DailyP
   public static final Precedents NONE = new Precedents(false, List.of(), Map.of());
 
   /** Twelve weeks, since four hold too few of a club's home matches. */
-  public static final List<Integer> ALL_DAYS = ContiguousSet.closed(1, 84).asList();
+  public static final List<Integer> ALL_DAYS = IntStream.rangeClosed(1, 84).boxed().toList();
 
   /** For a heat map or a very large area, where each day is dear to read. */
   public static final List<Integer> FEW_DAYS = List.of(1, 7, 14);
