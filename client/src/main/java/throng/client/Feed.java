@@ -257,6 +257,14 @@ public final class Feed implements AutoCloseable {
     return filter.optedOut.test(phone);
   }
 
+  /**
+   * Whether the files and the cluster's list had a phone when they were last read. It is quicker
+   * than {@link #hasOptedOut}, by which every report is still checked.
+   */
+  public boolean wasListed(long phone) {
+    return session.proxies.optOuts.lists(phone);
+  }
+
   /** What becomes of the position of a report of an epoch. */
   public PositionUse useOf(double lat, double lon, double accuracy, long epoch) {
     return filter.useOf(lat, lon, accuracy, epoch);

@@ -13,7 +13,7 @@ public final class PhoneSet {
 
   private final int[] starts;
 
-  /** Eight bits for each phone, of which it sets one. Seven strangers in eight need no search. */
+  /** Eight bits for each phone, of which it sets three. Only one stranger in 25 needs a search. */
   private final long[] filter;
 
   private final long digest;
@@ -38,7 +38,7 @@ public final class PhoneSet {
     }
     filter = new long[phones.length / Long.BYTES + 1];
     for (long phone : phones) {
-      filter[spread(phone, filter.length)] |= 1L << phone;
+      filter[spread(phone, filter.length)] |= bits(phone);
     }
     digest = Arrays.stream(phones).sum() | Long.MIN_VALUE;
   }
@@ -69,7 +69,7 @@ public final class PhoneSet {
 
   /** A number under {@link #places} that is this phone's alone; negative if it is not here. */
   int placeOf(long phone) {
-    if ((filter[spread(phone, filter.length)] & 1L << phone) == 0) {
+    if ((~filter[spread(phone, filter.length)] & bits(phone)) != 0) {
       return -1;
     }
     int bucket = bucket(phone);
@@ -99,6 +99,11 @@ public final class PhoneSet {
 
   private IntStream distinct() {
     return IntStream.range(0, phones.length).filter(i -> i == 0 || phones[i] != phones[i - 1]);
+  }
+
+  /** A shift goes by the low six bits of its distance. */
+  private static long bits(long phone) {
+    return 1L << phone | 1L << (phone >>> 6) | 1L << (phone >>> 12);
   }
 
   private int bucket(long phone) {

@@ -28,7 +28,7 @@ final class Gzip extends GZIPInputStream {
 
   /** The input's text. Its {@code available} is 0 whenever the input's is. */
   static InputStream unpack(InputStream input) throws IOException {
-    InputStream in = new BufferedInputStream(input);
+    InputStream in = new BufferedInputStream(input, BUFFER_BYTES);
     in.mark(2);
     int magic = in.read() | in.read() << Byte.SIZE;
     in.reset();

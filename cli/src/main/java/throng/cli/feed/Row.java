@@ -48,7 +48,7 @@ record Row(
     double lat = report.lat();
     double lon = report.lon();
     PositionUse use = feed.useOf(lat, lon, report.accuracy(), epoch);
-    if (feed.hasOptedOut(phone)) {
+    if (feed.wasListed(phone)) {
       // With no position it moves no time, and the feed still hears that its source is alive.
       return new Row(number, phone, time, false, Double.NaN, Rows.NOT_EVEN_ROUGHLY, 0, 0);
     }

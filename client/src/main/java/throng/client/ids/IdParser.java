@@ -16,6 +16,14 @@ interface IdParser {
     return plain(text);
   }
 
+  /**
+   * Where the {@link #name} begins in a text that need not be clean, if it is all the rest;
+   * negative if that can't be told at a glance.
+   */
+  default int startOfName(String text) {
+    return -1;
+  }
+
   /** The plain spelling of another id that has the same digits, but for a plus; mostly null. */
   default @Nullable String otherReading(String text) {
     return null;

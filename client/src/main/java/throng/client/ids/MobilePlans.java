@@ -118,29 +118,47 @@ final class MobilePlans {
 
   /** Takes digits, perhaps after a plus. Gives the number in E.164, or null if it can't tell. */
   @Nullable String match(String digits) {
-    if (digits.startsWith("+")) {
-      return isMobileWithCode(digits) ? digits : null;
-    }
-    if (exitCode.begins(digits, 0)) {
-      return null;
-    }
-    int start = home.afterPrefix(digits, 0);
-    if (start >= 0 && home.isMobile(digits, start)) {
+    int start = startAtHome(digits);
+    if (start >= 0) {
       return "+" + homeCode + digits.substring(start);
     }
-    if (start != 0) {
-      return null;
+    if (digits.startsWith("+")) {
+      return isMobileAbroad(digits) ? digits : null;
     }
-    String number = "+" + digits;
-    boolean mayBeNational =
-        (sharedLengths >>> digits.length() & 1) == 1
-            || (hasSecondForms && SecondForms.current(homeCode + digits, 0) != null);
-    return !mayBeNational && isMobileWithCode(number) ? number : null;
+    return mayHaveLostItsPlus(digits) && isMobileAbroad("+" + digits) ? "+" + digits : null;
   }
 
-  private boolean isMobileWithCode(String number) {
+  /**
+   * Where the national part begins, if a text is a mobile number of this country in plain digits.
+   * It is negative if the text is not, or if that is in doubt.
+   */
+  int startAtHome(String text) {
+    if (text.startsWith("+")) {
+      return afterHomeCode(text, 1);
+    }
+    int start = exitCode.begins(text, 0) ? -1 : home.afterPrefix(text, 0);
+    if (start < 0 || home.isMobile(text, start)) {
+      return start;
+    }
+    return mayHaveLostItsPlus(text) ? afterHomeCode(text, 0) : -1;
+  }
+
+  private int afterHomeCode(String text, int code) {
+    int start = code + homeCode.length();
+    return text.startsWith(homeCode, code) && home.isMobile(text, start) ? start : -1;
+  }
+
+  /** Whether digits that are no mobile number as dialled here can only begin with a code. */
+  private boolean mayHaveLostItsPlus(String digits) {
+    return !exitCode.begins(digits, 0)
+        && home.afterPrefix(digits, 0) == 0
+        && (sharedLengths >>> digits.length() & 1) == 0
+        && !(hasSecondForms && SecondForms.current(homeCode + digits, 0) != null);
+  }
+
+  private boolean isMobileAbroad(String number) {
     if (number.startsWith(homeCode, 1)) {
-      return home.isMobile(number, 1 + homeCode.length());
+      return false;
     }
     for (int end = 2; end <= 1 + MAX_CODE_DIGITS && end < number.length(); end++) {
       Plan plan = abroad(Integer.parseInt(number, 1, end, 10));

@@ -41,6 +41,7 @@ final class NumberParser implements IdParser {
   private final String country;
   private final String homeCode;
   private final MobilePlans plans;
+  private final boolean hasOneForm;
 
   NumberParser(String country) {
     checkArgument(
@@ -50,6 +51,7 @@ final class NumberParser implements IdParser {
     this.country = country;
     homeCode = "+" + NUMBERS.getCountryCodeForRegion(country);
     plans = new MobilePlans(country);
+    hasOneForm = !homeCode.equals(GABON) && !SecondForms.COUNTRIES.contains(country);
   }
 
   /**
@@ -63,6 +65,11 @@ final class NumberParser implements IdParser {
       number = withoutItsPlus(number);
     }
     return number.substring(number.startsWith(homeCode) ? homeCode.length() : 1);
+  }
+
+  @Override
+  public int startOfName(String text) {
+    return hasOneForm && !text.startsWith("00") ? plans.startAtHome(text) : -1;
   }
 
   @Override

@@ -50,6 +50,11 @@ public final class PhoneHash {
 
   /** The hash of a report's id. Throws an {@link InvalidIdException} if it is none. */
   public long of(String id) {
+    int start = agreed ? ofKey.startOfName(id) : -1;
+    return start < 0 ? inFull(id) : function.of(id, start);
+  }
+
+  long inFull(String id) {
     String text = IdText.clean(id);
     if (agreed) {
       return hash(ofKey.name(text));

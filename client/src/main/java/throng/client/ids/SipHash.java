@@ -1,13 +1,11 @@
 package throng.client.ids;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import throng.client.wire.LittleEndian;
 
 /**
  * SipHash-2-4 of a text in UTF-8. Guava's takes three buffers for each text, which costs more than
- * the rounds do. So this hashes ASCII in place, and leaves the rest to Guava. Any thread may use
- * it.
+ * the rounds do. Any thread may use it.
  */
 final class SipHash {
   private static final int ROUNDS_A_WORD = 2;
@@ -15,28 +13,32 @@ final class SipHash {
 
   private final long k0;
   private final long k1;
-  private final HashFunction library;
 
   SipHash(long k0, long k1) {
     this.k0 = k0;
     this.k1 = k1;
-    library = Hashing.sipHash24(k0, k1);
   }
 
   long of(String text) {
+    return of(text, 0);
+  }
+
+  /** Leaves out the text's first characters, which must be ASCII. */
+  long of(String text, int skipped) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     long v0 = k0 ^ 0x736f6d6570736575L;
     long v1 = k1 ^ 0x646f72616e646f6dL;
     long v2 = k0 ^ 0x6c7967656e657261L;
     long v3 = k1 ^ 0x7465646279746573L;
-    int length = text.length();
-    int lastWord = length - length % Long.BYTES;
-    int seen = 0;
+    int lastWord = bytes.length - (bytes.length - skipped) % Long.BYTES;
     // One turn after the last word ends the hash.
-    for (int from = 0; from <= lastWord + Long.BYTES; from += Long.BYTES) {
-      long word = from == lastWord ? (long) length << (Long.SIZE - Byte.SIZE) : 0;
-      for (int at = from; at < Math.min(length, from + Long.BYTES); at++) {
-        seen |= text.charAt(at);
-        word |= (long) text.charAt(at) << (Byte.SIZE * (at - from));
+    for (int from = skipped; from <= lastWord + Long.BYTES; from += Long.BYTES) {
+      long word = from < lastWord ? (long) LittleEndian.LONG.get(bytes, from) : 0;
+      if (from == lastWord) {
+        word = (long) (bytes.length - skipped) << (Long.SIZE - Byte.SIZE);
+        for (int at = from; at < bytes.length; at++) {
+          word |= Byte.toUnsignedLong(bytes[at]) << (Byte.SIZE * (at - from));
+        }
       }
       v2 ^= from > lastWord ? 0xff : 0;
       v3 ^= word;
@@ -53,8 +55,6 @@ final class SipHash {
       }
       v0 ^= word;
     }
-    return seen <= Byte.MAX_VALUE
-        ? v0 ^ v1 ^ v2 ^ v3
-        : library.hashString(text, StandardCharsets.UTF_8).asLong();
+    return v0 ^ v1 ^ v2 ^ v3;
   }
 }

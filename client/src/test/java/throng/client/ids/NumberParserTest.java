@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import throng.testkit.RandomTexts;
 
 /** Holds the parser against libphonenumber, in every country that the library knows. */
 class NumberParserTest {
@@ -39,6 +40,27 @@ class NumberParserTest {
     }
     assertThat(wrong).isEmpty();
     assertThat(answered).isGreaterThan(50_000);
+  }
+
+  @Test
+  void aNameThatIsFoundAtAGlanceIsTheCleanTexts() {
+    RandomTexts texts = new RandomTexts();
+    int found = 0;
+    for (String country : COUNTRIES) {
+      NumberParser parser = new NumberParser(country);
+      for (int i = 0; i < Integer.getInteger("numbers", 100); i++) {
+        for (String digits : dialled(near(i % 3 == 0 ? anyCountry() : country), country)) {
+          String text = texts.damaged(digits, "0+ .,e'٣");
+          int start = parser.startOfName(text);
+          found += start < 0 ? 0 : 1;
+          if (start >= 0 && !text.substring(start).equals(parser.name(IdText.clean(text)))) {
+            wrong.add(text + " in " + country);
+          }
+        }
+      }
+    }
+    assertThat(wrong).isEmpty();
+    assertThat(found).isGreaterThan(10_000);
   }
 
   @Test
