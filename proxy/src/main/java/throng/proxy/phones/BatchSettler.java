@@ -6,7 +6,6 @@ import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.TIMES;
 import static throng.proxy.phones.PhoneEntries.WORDS;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
@@ -28,7 +27,7 @@ final class BatchSettler {
   private final BitSet rewritten;
 
   /** The slots of the phones that were forgotten when they were settled, once or more. */
-  private final IntArrayList forgotten = new IntArrayList();
+  private final BitSet forgotten = new BitSet(0);
 
   private boolean closed;
 
@@ -107,7 +106,7 @@ final class BatchSettler {
   /** Of phones whose reports were plain. */
   void takeSteps(PhoneBatch batch) {
     log.detail(batch);
-    places.fetch(batch);
+    places.locate(batch);
     for (int i = 0; i < batch.size; i++) {
       batch.news[i] = UndoLog.PLAIN_NEWS;
       takeStep(batch, i);
@@ -187,7 +186,7 @@ final class BatchSettler {
   /** Writes the report of one of a batch's entries, and its alarm. */
   void write(PhoneBatch batch, int i) {
     if (PhoneEntries.isForgotten(batch.entries[i * WORDS], batch.entries[i * WORDS + STANDING])) {
-      forgotten.add(batch.slots[i]);
+      forgotten.set(batch.slots[i]);
     }
     entries.writeReport(batch.slots[i], batch.entries, i * WORDS, age.nextTick() + batch.sleeps[i]);
   }

@@ -8,8 +8,7 @@ import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.TIMES;
 import static throng.proxy.phones.PhoneEntries.WORDS;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
+import java.util.BitSet;
 import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.MemoryAccount.Use;
 import throng.proxy.memory.Pages;
@@ -132,7 +131,7 @@ final class PendingReports {
   }
 
   private void takeEntries(Journal journal, int tick, Standing.Totals totals, PhoneBatch batch) {
-    IntArrayList forgotten = new IntArrayList();
+    BitSet forgotten = new BitSet(0);
     NewRows rows = batch.newRows();
     long[] block = batch.entries;
     for (int length; (length = journal.nextCounted(block)) > 0; ) {
@@ -155,7 +154,7 @@ final class PendingReports {
         }
         Pages.store(entry, STANDING, Standing.settledAt(tick, standing));
         if (PhoneEntries.isForgotten(block[at], standing)) {
-          forgotten.add(rows.slots[i]);
+          forgotten.set(rows.slots[i]);
         }
       }
     }
@@ -185,18 +184,16 @@ final class PendingReports {
 
   private void addNew(
       long[] bits, EpochScanner.Input ordered, int start, int tick, PhoneBatch batch) {
-    NewRows rows = batch.newRows();
-    List<HeldParcel> parcels = ordered.parcels();
+    long[] raw = batch.newRows().raw;
     int number = 0;
-    for (HeldParcel parcel : parcels) {
-      for (int first = 0; first < parcel.size(); first += rows.size) {
-        rows.size = Math.min(PhoneBatch.SIZE, parcel.size() - first);
-        parcel.read(first, first + rows.size, rows.raw);
-        rows.unpack(0, rows.size, parcel, ordered.shard(), start);
-        int count = pack(rows, bits, number, tick, batch.entries);
-        reports.put(size * REPORT_WORDS, batch.entries, count * REPORT_WORDS);
-        size += count;
-        number += rows.size;
+    for (HeldParcel parcel : ordered.parcels()) {
+      for (int first = 0; first < parcel.size(); first += PhoneBatch.SIZE) {
+        int rows = Math.min(PhoneBatch.SIZE, parcel.size() - first);
+        parcel.read(first, first + rows, raw);
+        int longs = pack(parcel, raw, rows, bits, number, Halves.pack(start, tick), batch.entries);
+        reports.put(size * REPORT_WORDS, batch.entries, longs);
+        size += longs / REPORT_WORDS;
+        number += rows;
       }
     }
   }
@@ -211,16 +208,29 @@ final class PendingReports {
     }
   }
 
-  /** Makes reports of the rows whose bits are set, from one bit on, and gives how many. */
-  private static int pack(NewRows rows, long[] bits, int firstBit, int tick, long[] block) {
+  /**
+   * Makes reports of those of so many rows whose bits are set, from one bit on, and gives their
+   * longs.
+   *
+   * @param stamp the last long of a report from the start of the epoch
+   */
+  private static int pack(
+      HeldParcel parcel,
+      long[] raw,
+      int rows,
+      long[] bits,
+      int firstBit,
+      long stamp,
+      long[] block) {
     int at = 0;
-    for (int i = 0; i < rows.size; i++) {
-      block[at] = rows.ranks[i];
-      block[at + 1] = rows.positions[i];
-      block[at + 2] = rows.motions[i];
-      block[at + 3] = rows.times[i] << Integer.SIZE | tick;
+    for (int i = 0; i < rows; i++) {
+      long third = raw[HeldParcel.WORDS * i + 2];
+      block[at] = HeldParcel.rank(raw[HeldParcel.WORDS * i]);
+      block[at + 1] = HeldParcel.positionOf(raw[HeldParcel.WORDS * i + 1]);
+      block[at + 2] = parcel.motionOf(third);
+      block[at + 3] = stamp + ((long) parcel.timeOf(third) << Integer.SIZE);
       at += REPORT_WORDS * ((int) (bits[(firstBit + i) >>> 6] >>> (firstBit + i)) & 1);
     }
-    return at / REPORT_WORDS;
+    return at;
   }
 }

@@ -5,7 +5,6 @@ import static throng.proxy.phones.PhoneEntries.WORDS;
 
 import java.util.BitSet;
 import java.util.function.Consumer;
-import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
 
 /**
@@ -41,7 +40,9 @@ final class ShedPhones {
     for (int i = 0; i < batch.size; i++) {
       totals.change(batch.oldStandings[i], batch.entries[i * WORDS + STANDING]);
       all.set(batch.slots[i]);
-      watched.set(batch.slots[i], WatchedPhone.watched(batch.entries[i * WORDS]) == 1);
+      if (WatchedPhone.watched(batch.entries[i * WORDS]) == 1) {
+        watched.set(batch.slots[i]);
+      }
     }
     batch.size = 0;
   }
@@ -51,6 +52,10 @@ final class ShedPhones {
     for (int from = 0; from >= 0; ) {
       from = read(watched, from, batch);
       settle(batch, rule);
+      for (int i = 0; i < batch.size; i++) {
+        batch.ranks[i] = WatchedPhone.phone(batch.entries[i * WORDS]);
+      }
+      counting.fetchToCount(batch);
       step(batch, counting);
     }
   }
@@ -60,13 +65,12 @@ final class ShedPhones {
    *
    * @param uncounted a second step among the named places, whose counts are thrown away
    */
-  void finish(PhoneRule rule, Visits.Step uncounted, PhoneBatch batch, Consumer<PhoneBatch> write) {
+  void finish(PhoneRule rule, PlaceSteps uncounted, PhoneBatch batch, Consumer<PhoneBatch> write) {
     uncounted.startCounting();
-    PlaceSteps steps = new PlaceSteps(uncounted);
     for (int from = 0; from >= 0; ) {
       from = read(all, from, batch);
       settle(batch, rule);
-      step(batch, steps);
+      step(batch, uncounted);
       write.accept(batch);
     }
     clear();
@@ -82,8 +86,11 @@ final class ShedPhones {
     int slot = slots.nextSetBit(from);
     for (batch.size = 0; slot >= 0 && batch.size < PhoneBatch.SIZE; batch.size++) {
       batch.slots[batch.size] = slot;
-      entries.read(slot, batch.entries, batch.size * WORDS);
       slot = slots.nextSetBit(slot + 1);
+    }
+    entries.fetch(batch.slots, batch.size);
+    for (int i = 0; i < batch.size; i++) {
+      entries.read(batch.slots[i], batch.entries, i * WORDS);
     }
     return slot;
   }

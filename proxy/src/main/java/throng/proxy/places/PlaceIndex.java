@@ -173,14 +173,14 @@ public final class PlaceIndex {
     watched.find(positions, count, into);
   }
 
-  /** See {@link PlaceLocator#fetch}. */
-  void fetch(long[] positions, int count, int[] spare) {
-    locator.fetch(positions, count, spare);
+  /** See {@link PlaceLocator#locate}. */
+  void locate(long[] positions, int count, long slot, long[] into, long[] spare) {
+    locator.locate(positions, count, slot, into, spare);
   }
 
-  /** The same for {@link #isWellInside}. */
-  void fetchCores(long[] positions, int count, int[] spare) {
-    cores.fetch(positions, count, spare);
+  /** The same for the ground that {@link #isWellInside} them. */
+  void locateCores(long[] positions, int count, long slot, long[] into, long[] spare) {
+    cores.locate(positions, count, slot, into, spare);
   }
 
   /** See {@link PlaceLocator#at}. */

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
@@ -25,7 +26,8 @@ import throng.model.Place;
  * id | first slot | end slot | west | south | east | north | its length | rings
  * </pre>
  *
- * <p>A ring is its points, and then two NaNs. A place with many points has no rings here.
+ * <p>A ring is its points, with two NaNs between one and the next. A place with many points has no
+ * rings here.
  */
 final class PlaceLocator {
   /** The bits of an id in the result of {@link #at}. */
@@ -40,6 +42,9 @@ final class PlaceLocator {
   private static final int NORTH = 6;
   private static final int LENGTH = 7;
   private static final int RINGS = 8;
+
+  /** That of a place with four corners. */
+  private static final int USUAL_LENGTH = RINGS + 2 * 5;
 
   private static final int MAX_FLAT_POINTS = 64;
 
@@ -58,7 +63,7 @@ final class PlaceLocator {
 
   /**
    * Two longs for each candidate, by the hash of its square: a bit for each of the square's 8 by 8
-   * parts that its box touches; and where it begins (high half) and ends in {@link #flat}.
+   * parts that its box touches; and where it begins in {@link #flat}.
    */
   private final long[] candidates;
 
@@ -67,13 +72,16 @@ final class PlaceLocator {
 
   private final int[] shifts;
 
-  PlaceLocator(Iterator<PlaceShapes.Shape> shapes) {
+  /** Keeps the compiler from dropping the loads that bring places into the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
 
+  PlaceLocator(Iterator<PlaceShapes.Shape> shapes) {
     IntSortedSet used = new IntRBTreeSet();
     DoubleList all = new DoubleArrayList();
     LongArrayList squares = new LongArrayList();
     LongArrayList parts = new LongArrayList();
-    LongArrayList spans = new LongArrayList();
+    LongArrayList starts = new LongArrayList();
     while (shapes.hasNext()) {
       PlaceShapes.Shape shape = shapes.next();
       double[] place = flatten(shape);
@@ -81,13 +89,13 @@ final class PlaceLocator {
         intricate.put(shape.place().id(), shape);
       }
       used.add(addSquares(place, squares, parts));
-      while (spans.size() < squares.size()) {
-        spans.add((long) all.size() << Integer.SIZE | (all.size() + place.length));
+      while (starts.size() < squares.size()) {
+        starts.add(all.size());
       }
       all.addElements(all.size(), place);
     }
     shifts = used.toIntArray();
-    all.add(0);
+    all.size(all.size() + USUAL_LENGTH);
     flat = all.toDoubleArray();
     firsts = new int[HashCommon.nextPowerOfTwo(2 * squares.size() + 1) + 1];
     long[] sorted =
@@ -98,7 +106,7 @@ final class PlaceLocator {
     candidates = new long[2 * sorted.length + 1];
     for (int i = 0; i < sorted.length; i++) {
       candidates[2 * i] = parts.getLong((int) sorted[i]);
-      candidates[2 * i + 1] = spans.getLong((int) sorted[i]);
+      candidates[2 * i + 1] = starts.getLong((int) sorted[i]);
       firsts[(int) (sorted[i] >>> Integer.SIZE) + 1] += 2;
     }
     for (int hash = 1; hash < firsts.length; hash++) {
@@ -107,65 +115,74 @@ final class PlaceLocator {
   }
 
   /**
-   * Brings the candidates for each of so many positions into the cache, in loops whose misses
-   * overlap. A high half is a latitude.
+   * As {@link #at}, for so many positions. A high half is a latitude. Each stage is a loop whose
+   * misses overlap, and that has few branches.
+   *
+   * @param spare at least as long as the count
    */
-  void fetch(long[] positions, int count, int[] spare) {
+  void locate(long[] positions, int count, long slot, long[] into, long[] spare) {
+    Arrays.fill(into, 0, count, 0);
     for (int shift : shifts) {
       for (int i = 0; i < count; i++) {
-        spare[i] = firsts[hash(shift, (int) positions[i], (int) (positions[i] >> Integer.SIZE))];
+        spare[i] = firsts[hash(shift, (int) positions[i], latitude(positions[i]))];
       }
       for (int i = 0; i < count; i++) {
-        spare[i] = (int) candidates[spare[i]];
+        spare[i] = candidates[(int) spare[i]];
       }
-      int lines = 0;
+      // Each is a position's index (high half), and where a place begins that may hold it.
+      int pairs = 0;
       for (int i = 0; i < count; i++) {
-        lines =
-            addLines(shift, (int) positions[i], (int) (positions[i] >> Integer.SIZE), spare, lines);
-      }
-      touch(spare, lines);
-    }
-  }
-
-  private int addLines(int shift, int longitudeE7, int latitudeE7, int[] lines, int before) {
-    int count = before;
-    int hash = hash(shift, longitudeE7, latitudeE7);
-    long part = part(shift, longitudeE7, latitudeE7);
-    for (int i = firsts[hash]; i < firsts[hash + 1]; i += 2) {
-      int last = (int) candidates[i + 1] - 1;
-      int at = (int) (candidates[i + 1] >> Integer.SIZE);
-      for (; (candidates[i] & part) != 0 && at < last + DOUBLES_A_LINE; at += DOUBLES_A_LINE) {
-        if (count == lines.length) {
-          touch(lines, count);
-          count = 0;
+        int hash = hash(shift, (int) positions[i], latitude(positions[i]));
+        int part = part(shift, (int) positions[i], latitude(positions[i]));
+        for (int at = firsts[hash]; at < firsts[hash + 1]; at += 2) {
+          if (pairs == spare.length) {
+            addHolding(positions, spare, pairs, slot, into);
+            pairs = 0;
+          }
+          spare[pairs] = (long) i << Integer.SIZE | candidates[at + 1];
+          pairs += (int) (candidates[at] >>> part) & 1;
         }
-        lines[count++] = Math.min(at, last);
       }
+      addHolding(positions, spare, pairs, slot, into);
     }
-    return count;
   }
 
-  private void touch(int[] lines, int count) {
-    for (int i = 0; i < count; i++) {
-      lines[i] = (int) Double.doubleToRawLongBits(flat[lines[i]]);
+  private void addHolding(long[] positions, long[] pairs, int count, long slot, long[] into) {
+    long lines = 0;
+    for (int each = 0; each < count; each++) {
+      int at = (int) pairs[each];
+      lines |= bits(flat[at]) | bits(flat[at + DOUBLES_A_LINE]) | bits(flat[at + USUAL_LENGTH - 1]);
+    }
+    fetched = lines;
+    int boxed = 0;
+    for (int each = 0; each < count; each++) {
+      long pair = pairs[each];
+      long position = positions[(int) (pair >>> Integer.SIZE)];
+      pairs[boxed] = pair;
+      boxed += isInBox((int) pair, degrees((int) position), degrees(latitude(position)), slot);
+    }
+    for (int each = 0; each < boxed; each++) {
+      int at = (int) pairs[each];
+      int i = (int) (pairs[each] >>> Integer.SIZE);
+      if (isInRings(at, degrees((int) positions[i]), degrees(latitude(positions[i])))) {
+        into[i] = inserted(into[i], (int) flat[at + ID]);
+      }
     }
   }
 
   /** The ids of the places that hold a position during a slot, the lowest in the lowest bits. */
   long at(int longitudeE7, int latitudeE7, long slot) {
-    // The feed rounded the position down, so the middle of its unit is the best guess.
-    double x = (longitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE;
-    double y = (latitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE;
+    double x = degrees(longitudeE7);
+    double y = degrees(latitudeE7);
     long ids = 0;
     for (int shift : shifts) {
       int hash = hash(shift, longitudeE7, latitudeE7);
-      long part = part(shift, longitudeE7, latitudeE7);
+      int part = part(shift, longitudeE7, latitudeE7);
       for (int i = firsts[hash]; i < firsts[hash + 1]; i += 2) {
-        int at = (int) (candidates[i + 1] >> Integer.SIZE);
-        if ((candidates[i] & part) != 0
-            && flat[at + FROM] <= slot
-            && slot < flat[at + UNTIL]
-            && holds(at, x, y)) {
+        int at = (int) candidates[i + 1];
+        if ((candidates[i] >>> part & 1) != 0
+            && isInBox(at, x, y, slot) == 1
+            && isInRings(at, x, y)) {
           ids = inserted(ids, (int) flat[at + ID]);
         }
       }
@@ -173,25 +190,45 @@ final class PlaceLocator {
     return ids;
   }
 
-  private boolean holds(int at, double x, double y) {
-    if (x < flat[at + WEST]
-        || x > flat[at + EAST]
-        || y < flat[at + SOUTH]
-        || y > flat[at + NORTH]) {
-      return false;
-    }
+  /** The feed rounded the position down, so the middle of its unit is the best guess. */
+  private static double degrees(int units) {
+    return (units + 0.5) / Grid.UNITS_PER_DEGREE;
+  }
+
+  private static int latitude(long position) {
+    return (int) (position >> Integer.SIZE);
+  }
+
+  /** 1 if a place is in force and its box holds a point, and otherwise 0. */
+  private int isInBox(int at, double x, double y, long slot) {
+    long outside =
+        bits(x - flat[at + WEST])
+            | bits(flat[at + EAST] - x)
+            | bits(y - flat[at + SOUTH])
+            | bits(flat[at + NORTH] - y)
+            | bits(slot - flat[at + FROM])
+            | ~bits(slot - flat[at + UNTIL]);
+    return (int) (~outside >>> 63);
+  }
+
+  /** Counts the edges to the east. One with a NaN for an end is not. */
+  private boolean isInRings(int at, double x, double y) {
     if (flat[at + LENGTH] == RINGS) {
       return intricate.get((int) flat[at + ID]).holds(new Coordinate(x, y));
     }
-    // Counts the edges to the east. One with a NaN for an end fails the last comparison.
-    boolean inside = false;
+    long inside = 0;
     for (int i = at + RINGS, end = at + (int) flat[at + LENGTH]; i + 3 < end; i += 2) {
-      if (flat[i + 1] > y != flat[i + 3] > y) {
-        double along = (y - flat[i + 1]) / (flat[i + 3] - flat[i + 1]);
-        inside ^= x < flat[i] + along * (flat[i + 2] - flat[i]);
-      }
+      double along = (y - flat[i + 1]) / (flat[i + 3] - flat[i + 1]);
+      long west = bits(x - (flat[i] + along * (flat[i + 2] - flat[i])));
+      long isNumber = (west & Long.MAX_VALUE) - bits(Double.POSITIVE_INFINITY) - 1;
+      inside ^= (bits(y - flat[i + 1]) ^ bits(y - flat[i + 3])) & west & isNumber;
     }
-    return inside;
+    return inside < 0;
+  }
+
+  /** The sign of a difference compares two numbers with no branch. */
+  private static long bits(double value) {
+    return Double.doubleToRawLongBits(value);
   }
 
   /** Keeps the lowest {@link Place#MAX_DEPTH} ids. */
@@ -217,10 +254,10 @@ final class PlaceLocator {
     if (shape.outline().getNumPoints() <= MAX_FLAT_POINTS) {
       Geometry rings = shape.outline().getBoundary();
       for (int ring = 0; ring < rings.getNumGeometries(); ring++) {
+        flat.addAll(ring == 0 ? DoubleList.of() : DoubleList.of(Double.NaN, Double.NaN));
         for (Coordinate point : rings.getGeometryN(ring).getCoordinates()) {
           flat.addAll(DoubleList.of(point.x, point.y));
         }
-        flat.addAll(DoubleList.of(Double.NaN, Double.NaN));
       }
     }
     flat.set(LENGTH, flat.size());
@@ -251,16 +288,16 @@ final class PlaceLocator {
     long parts = 0;
     for (int row = Math.max(y << PART_BITS, square(place[SOUTH], fine)); row <= north; row++) {
       for (int column = west; column <= east; column++) {
-        parts |= part(shift, column << fine, row << fine);
+        parts |= 1L << part(shift, column << fine, row << fine);
       }
     }
     return parts;
   }
 
-  private static long part(int shift, int longitudeE7, int latitudeE7) {
+  private static int part(int shift, int longitudeE7, int latitudeE7) {
     int fine = shift - PART_BITS;
     int mask = (1 << PART_BITS) - 1;
-    return 1L << ((latitudeE7 >> fine & mask) << PART_BITS | (longitudeE7 >> fine & mask));
+    return (latitudeE7 >> fine & mask) << PART_BITS | (longitudeE7 >> fine & mask);
   }
 
   private int hash(int shift, int longitudeE7, int latitudeE7) {

@@ -1,5 +1,6 @@
 package throng.proxy.places;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -27,9 +28,13 @@ final class SquareSet {
   private final int rows;
 
   /**
-   * By how many longs each page is from where it would be if none were shared. The first is empty.
+   * Two longs for each 64 pages: a bit for each that is not empty, and how many such come before.
+   * That is small enough to stay in the cache, as an int for each page is not.
    */
-  private final int[] offsets;
+  private final long[] used;
+
+  /** Where each such page begins in the bits. The empty one is first, in both. */
+  private final int[] starts;
 
   private final long[] bits;
 
@@ -46,14 +51,21 @@ final class SquareSet {
     boxes.forEach(box -> add(pages, box));
     LongArrayList joined = new LongArrayList();
     IdentityHashMap<long[], Integer> placed = new IdentityHashMap<>();
-    offsets = new int[pages.length];
+    IntArrayList found = new IntArrayList();
+    used = new long[2 * (pages.length / Long.SIZE + 1)];
     for (int page = 0; page < pages.length; page++) {
-      int start = placed.computeIfAbsent(pages[page], unused -> joined.size());
-      offsets[page] = start - page * Long.SIZE;
-      if (start == joined.size()) {
-        joined.addElements(joined.size(), pages[page]);
+      if (page % Long.SIZE == 0) {
+        used[2 * (page / Long.SIZE) + 1] = found.size();
+      }
+      if (page == 0 || pages[page] != EMPTY) {
+        used[2 * (page / Long.SIZE)] |= 1L << page;
+        found.add(placed.computeIfAbsent(pages[page], unused -> joined.size()).intValue());
+        if (found.topInt() == joined.size()) {
+          joined.addElements(joined.size(), pages[page]);
+        }
       }
     }
+    starts = found.toIntArray();
     bits = joined.toLongArray();
   }
 
@@ -89,7 +101,11 @@ final class SquareSet {
 
   /** A square's index among all the bits. */
   private long indexOf(long square) {
-    return square + ((long) offsets[(int) (square >>> (2 * PAGE_BITS))] << PAGE_BITS);
+    int page = (int) (square >>> (2 * PAGE_BITS));
+    int at = 2 * (page >>> 6);
+    long upTo = used[at] << ~page;
+    int rank = ((int) used[at + 1] + Long.bitCount(upTo) - 1) & (int) (upTo >> 63);
+    return ((long) starts[rank] << PAGE_BITS) + (square & ((1 << (2 * PAGE_BITS)) - 1));
   }
 
   private long bit(long index) {
