@@ -57,6 +57,15 @@ public interface Loop extends Executor {
   Timer repeat(long delayMillis, Runnable task);
 
   /**
+   * As {@link #repeat}, but at multiples of the period on this machine's clock. Such tasks then
+   * share one waking, and the calls that several nodes make in them arrive together. The first run
+   * may come early.
+   */
+  default Timer repeatInStep(long periodMillis, Runnable task) {
+    return repeat(periodMillis, task);
+  }
+
+  /**
    * Runs slow or blocking work on another thread, and completes on this loop. Pieces of work may
    * overlap and end in any order; the caller bounds how many it has under way.
    */

@@ -63,7 +63,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public NettyLoop(long clockOffsetMillis, Consumer<Throwable> onBroken) {
     this.clockOffsetMillis = clockOffsetMillis;
     this.onBroken = onBroken;
-    pulses = repeat(RunningClock.PULSE_MILLIS, running::pulse);
+    pulses = repeatInStep(RunningClock.PULSE_MILLIS, running::pulse);
   }
 
   /**
@@ -78,7 +78,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public Timer timeout(long delayMillis, Runnable task) {
     if (clockUsers++ == 0) {
       running.resume();
-      pulses = repeat(RunningClock.PULSE_MILLIS, running::pulse);
+      pulses = repeatInStep(RunningClock.PULSE_MILLIS, running::pulse);
     }
     return new Timeout(this, delayMillis, task, this::releaseClock);
   }
@@ -179,6 +179,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public Timer repeat(long delayMillis, Runnable task) {
     return timer(
         thread.scheduleWithFixedDelay(guarded(task), delayMillis, delayMillis, MILLISECONDS));
+  }
+
+  @Override
+  public Timer repeatInStep(long periodMillis, Runnable task) {
+    return new SteppedTimer(thread, periodMillis, guarded(task));
   }
 
   @Override

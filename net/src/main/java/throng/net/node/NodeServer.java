@@ -237,7 +237,7 @@ public final class NodeServer implements AutoCloseable {
             catalog -> loop.execute(() -> adopt(catalog)));
     Service started = factory.start(context, credentials, routes);
     service = started;
-    loop.repeat(RECLAIM_MILLIS, this::reclaimData);
+    loop.repeatInStep(RECLAIM_MILLIS, this::reclaimData);
     if (context.self().role() == Role.STORAGE) {
       loop.sleepWhenIdle();
     }
