@@ -20,7 +20,7 @@ import throng.proxy.decisions.LedgerClient;
  */
 final class StorageReach {
   private static final long TICK_MILLIS = 500;
-  private static final int TICKS_A_ROUND = 6;
+  private static final long ROUND_MILLIS = 3000;
   private static final long LASTING_MILLIS = 4000;
 
   /** Publishing takes three round trips, which must leave time to count a report within 15 s. */
@@ -30,12 +30,12 @@ final class StorageReach {
   private final LedgerClient ledgerClient;
   private final Map<String, Long> failingSince = new HashMap<>();
   private final Set<String> asking = new HashSet<>();
-  private long ticks;
 
   StorageReach(NodeContext context, LedgerClient ledgerClient) {
     this.context = context;
     this.ledgerClient = ledgerClient;
-    context.loop().repeat(TICK_MILLIS, this::tick);
+    context.loop().repeatInStep(ROUND_MILLIS, this::round);
+    context.loop().repeatInStep(TICK_MILLIS, this::askAgain);
   }
 
   void failed(Node server) {
@@ -59,21 +59,29 @@ final class StorageReach {
         .toList();
   }
 
-  private void tick() {
-    List<Node> servers = ledgerClient.catalog().nodes(Role.STORAGE);
+  private List<Node> watched() {
     boolean mayLead =
         ledgerClient.ledger().leading()
             || ledgerClient.catalog().node(context.self().name()).filter(Node::voter).isPresent();
-    failingSince.keySet().retainAll(mayLead ? Lists.transform(servers, Node::name) : List.of());
-    boolean all = mayLead && ++ticks % TICKS_A_ROUND == 0;
-    for (Node server : servers) {
-      if ((all || failingSince.containsKey(server.name())) && asking.add(server.name())) {
-        ask(server);
-      }
+    return mayLead ? ledgerClient.catalog().nodes(Role.STORAGE) : List.of();
+  }
+
+  private void round() {
+    watched().forEach(this::ask);
+  }
+
+  private void askAgain() {
+    if (!failingSince.isEmpty()) {
+      List<Node> servers = watched();
+      failingSince.keySet().retainAll(Lists.transform(servers, Node::name));
+      servers.stream().filter(server -> failingSince.containsKey(server.name())).forEach(this::ask);
     }
   }
 
   private void ask(Node server) {
+    if (!asking.add(server.name())) {
+      return;
+    }
     long askedAt = context.loop().elapsedMillis();
     context
         .network()
