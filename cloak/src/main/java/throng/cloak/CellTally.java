@@ -2,6 +2,9 @@ package throng.cloak;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -116,7 +119,8 @@ public record CellTally(byte[] bytes) {
 
   public void forEach(Visitor visitor) {
     for (Cursor cursor = new Cursor(this); cursor.key != Cursor.END; cursor.advance()) {
-      cursor.show(visitor);
+      visitor.visit(
+          cursor.key >>> Motions.BITS, (int) cursor.key & ((1 << Motions.BITS) - 1), cursor.users);
     }
   }
 
@@ -125,27 +129,54 @@ public record CellTally(byte[] bytes) {
     /** The key after the last. */
     static final long END = Long.MAX_VALUE;
 
-    private final Input in;
+    private static final VarHandle WORD =
+        MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final byte[] bytes;
+    private int at;
     long key;
     int users;
 
     Cursor(CellTally tally) {
-      in = new Input(tally.bytes);
+      bytes = tally.bytes;
       advance();
     }
 
-    void show(Visitor visitor) {
-      visitor.visit(key >>> Motions.BITS, (int) key & ((1 << Motions.BITS) - 1), users);
+    /**
+     * No branch could be predicted on an entry's length. So one with a step of up to four bytes and
+     * under 128 users, as nearly all have, is read from one word.
+     */
+    void advance() {
+      if (at > bytes.length - Long.BYTES) {
+        advanceAnyhow();
+        return;
+      }
+      long word = (long) WORD.get(bytes, at);
+      int bits = Long.numberOfTrailingZeros(~word & 0x8080808080808080L) + 1;
+      int counted = (int) word & 1;
+      int more = (((int) (word >>> bits) & 0xff) - 1) & -counted;
+      if (bits > Integer.SIZE || more >= 0x7f) {
+        advanceAnyhow();
+        return;
+      }
+      long step = word & ((1L << bits) - 1);
+      key +=
+          ((step & 0x7f) | (step & 0x7f00) >> 1 | (step & 0x7f0000) >> 2 | (step & 0x7f000000) >> 3)
+              >> 1;
+      users = 1 + more;
+      at += (bits >> 3) + counted;
     }
 
-    void advance() {
-      if (in.remaining() == 0) {
+    private void advanceAnyhow() {
+      if (at == bytes.length) {
         key = END;
-      } else {
-        long entry = in.unsigned();
-        key = Math.addExact(key, entry >>> 1);
-        users = (entry & 1) == 0 ? 1 : in.upTo(Integer.MAX_VALUE);
+        return;
       }
+      Input in = new Input(bytes, at, bytes.length);
+      long entry = in.unsigned();
+      key = Math.addExact(key, entry >>> 1);
+      users = (entry & 1) == 0 ? 1 : in.upTo(Integer.MAX_VALUE);
+      at = bytes.length - in.remaining();
     }
   }
 }

@@ -98,7 +98,9 @@ final class DoubtSums {
     }
     tileShows = false;
     whole.clear();
-    Arrays.stream(sums).forEach(Sum::clear);
+    for (Sum sum : sums) {
+      sum.clear();
+    }
   }
 
   private boolean state(long region, Sum sum, boolean withheld, List<DoubtedRegion> regions) {

@@ -1,5 +1,6 @@
 package throng.cloak;
 
+import com.google.common.primitives.Doubles;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Objects;
@@ -35,6 +36,19 @@ public final class Knots {
   private static final int TAIL = STEPS / 32;
   private static final double[] QUANTILES =
       IntStream.rangeClosed(0, STEPS).mapToDouble(i -> quantile((double) i / STEPS)).toArray();
+
+  private static final int BYTE_VALUES = 1 << Byte.SIZE;
+
+  /** A knot lies between those at its block's first byte and at the next. */
+  private static final double[] EDGES =
+      IntStream.rangeClosed(0, BYTE_VALUES)
+          .mapToDouble(
+              i -> Doubles.constrainToRange((double) i / BYTE_VALUES, 0x1p-53, 1 - 0x1p-53))
+          .map(Knots::quantile)
+          .toArray();
+
+  /** Far more than rounding can move a sum of knots. */
+  private static final double SLACK = 1e-6;
 
   private final Cipher cipher;
   private final long stream;
@@ -97,9 +111,33 @@ public final class Knots {
   /** The weighted sum of the knots with some {@linkplain #name names}. */
   double blend(long key, int part, long[] names, double[] weights) {
     encrypt(key, part, names);
+    return blend(weights);
+  }
+
+  /** The same, of the knots that were last {@linkplain #encrypt encrypted}. */
+  double blend(double[] weights) {
     double sum = 0;
-    for (int i = 0; i < names.length; i++) {
+    for (int i = 0; i < weights.length; i++) {
       sum += weights[i] * normal(uniform(i));
+    }
+    return sum;
+  }
+
+  /** No more than {@link #blend(double[])}, if no weight is negative. */
+  double leastBlend(double[] weights) {
+    return byFirstBytes(weights, 0) - SLACK;
+  }
+
+  /** Likewise, no less. */
+  double greatestBlend(double[] weights) {
+    return byFirstBytes(weights, 1) + SLACK;
+  }
+
+  private double byFirstBytes(double[] weights, int edge) {
+    byte[] blocks = random.array();
+    double sum = 0;
+    for (int i = 0; i < weights.length; i++) {
+      sum += weights[i] * EDGES[Byte.toUnsignedInt(blocks[i * BLOCK]) + edge];
     }
     return sum;
   }
@@ -108,7 +146,7 @@ public final class Knots {
     return ((random.getLong(block * BLOCK) >>> 12) + 0.5) * 0x1p-52;
   }
 
-  private void encrypt(long key, int part, long[] names) {
+  void encrypt(long key, int part, long[] names) {
     long prefix = stream | (long) Objects.checkIndex(part, PARTS) << PART_SHIFT;
     for (int i = 0; i < names.length; i++) {
       plain.putLong(i * BLOCK, key).putLong(i * BLOCK + Long.BYTES, prefix | names[i]);

@@ -12,9 +12,28 @@ import throng.model.Rules;
 /**
  * Widens one partition's users in one epoch into objects of at least k. It is a pure function of
  * the secret and of how many users each cell and motion class has. {@link TileCloak} has the rule.
+ * One thread may use it for one partition after another.
  */
 public final class PartitionCloak {
-  private PartitionCloak() {}
+  /** Is shown each tile that has users. */
+  @FunctionalInterface
+  public interface TileVisitor {
+    /** {@code unmoving} has those with no vector, by cell, until this returns. */
+    void visit(int tile, int users, boolean released, int[] unmoving);
+  }
+
+  private final Grid grid;
+  private final int k;
+  private final TileCloak cloak;
+
+  public PartitionCloak(
+      Parameters parameters, Rules rules, Grid grid, Holdback holdback, long epoch) {
+    Preconditions.checkArgument(
+        holdback.scale() == rules.holdback(), "the holdback is not the one that the rules name");
+    this.grid = grid;
+    k = rules.k();
+    cloak = new TileCloak(grid, new MotionRule(parameters, grid), k, holdback, epoch);
+  }
 
   /** Cloaks the sum of some tallies, which must all be of the partition. */
   public static CloakedPartition apply(
@@ -25,24 +44,12 @@ public final class PartitionCloak {
       long epoch,
       int partition,
       List<CellTally> tallies) {
-    return apply(
-        parameters, rules, grid, holdback, epoch, partition, tallies, (cell, motion, users) -> {});
+    return new PartitionCloak(parameters, rules, grid, holdback, epoch)
+        .apply(partition, tallies, (tile, users, released, unmoving) -> {});
   }
 
-  /** The same, and shows every entry of the tallies to a visitor, a tile at a time. */
-  public static CloakedPartition apply(
-      Parameters parameters,
-      Rules rules,
-      Grid grid,
-      Holdback holdback,
-      long epoch,
-      int partition,
-      List<CellTally> tallies,
-      CellTally.Visitor visitor) {
-    Preconditions.checkArgument(
-        holdback.scale() == rules.holdback(), "the holdback is not the one that the rules name");
-    TileCloak cloak =
-        new TileCloak(grid, new MotionRule(parameters, grid), rules.k(), holdback, epoch);
+  /** The same, and shows its tiles to a visitor, in order. */
+  public CloakedPartition apply(int partition, List<CellTally> tallies, TileVisitor visitor) {
     CellTally.Cursor[] cursors =
         tallies.stream().map(CellTally.Cursor::new).toArray(CellTally.Cursor[]::new);
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
@@ -54,24 +61,28 @@ public final class PartitionCloak {
       Preconditions.checkArgument(
           tile < grid.tiles() && Partitions.ofTile(grid, tile) == partition,
           "a tally has a tile of another partition");
-      int users = load(grid, tile, cursors, cloak, visitor);
+      int users = load(tile, cursors);
       phones += users;
-      if (users >= rules.k()) {
+      if (users >= k) {
         denseTiles.add(tile);
-        inBlankTiles += cloak.release(tile, objects) ? 0 : users;
-      } else {
-        cloak.skip(tile);
-        inBlankTiles += users;
       }
+      boolean released = users >= k && cloak.release(tile, objects);
+      inBlankTiles += released ? 0 : users;
+      visitor.visit(tile, users, released, cloak.unmoving);
+      cloak.finish(tile);
     }
-    return CloakedPartition.of(
-        grid,
-        objects.build(),
-        phones,
-        inBlankTiles,
-        denseTiles.build(),
-        cloak.doubtedRegions,
-        cloak.thinTiles);
+    CloakedPartition cloaked =
+        CloakedPartition.of(
+            grid,
+            objects.build(),
+            phones,
+            inBlankTiles,
+            denseTiles.build(),
+            List.copyOf(cloak.doubtedRegions),
+            List.copyOf(cloak.thinTiles));
+    cloak.doubtedRegions.clear();
+    cloak.thinTiles.clear();
+    return cloaked;
   }
 
   private static long lowestKey(CellTally.Cursor[] cursors) {
@@ -83,15 +94,13 @@ public final class PartitionCloak {
   }
 
   /** Gives the cloak one tile of every tally, and returns its users. */
-  private static int load(
-      Grid grid, int tile, CellTally.Cursor[] cursors, TileCloak cloak, CellTally.Visitor visitor) {
+  private int load(int tile, CellTally.Cursor[] cursors) {
     long first = (long) tile << CellTally.tileShift(grid);
     long end = (tile + 1L) << CellTally.tileShift(grid);
     int users = 0;
     for (CellTally.Cursor cursor : cursors) {
       for (; cursor.key < end; cursor.advance()) {
         cloak.add((int) (cursor.key - first), cursor.users);
-        cursor.show(visitor);
         users += cursor.users;
       }
     }

@@ -48,6 +48,21 @@ public final class SmoothNoise {
     return spec.most() == 0 ? 0 : spec.at(deviations(key, part));
   }
 
+  /**
+   * The whole groups of k that so many users make, less their {@link #draw}. Bounds on the draw
+   * mostly settle that, and cost a third as much.
+   */
+  int groupsLeft(long key, int part, int users, int k) {
+    if (spec.most() == 0) {
+      return users / k;
+    }
+    knots.encrypt(key, part, names);
+    int most = Math.max(0, users - spec.at(knots.leastBlend(weights))) / k;
+    return most == 0 || users - spec.at(knots.greatestBlend(weights)) >= most * k
+        ? most
+        : Math.max(0, users - spec.at(knots.blend(weights))) / k;
+  }
+
   /** The standard normal number behind a draw. */
   double deviations(long key, int part) {
     return knots.blend(key, part, names, weights);

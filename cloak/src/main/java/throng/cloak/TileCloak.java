@@ -40,10 +40,7 @@ final class TileCloak {
   /** By class and node: the users who have reached it, less those that it has released. */
   private final int[][] pools = new int[Doubt.FIRST_CLASS][];
 
-  /** By class: the level and the pools at which its users start. */
-  private final int[] firstLevel = new int[pools.length];
-
-  private final int[] firstClass = new int[pools.length];
+  private final Start[] starts = new Start[pools.length];
 
   /** A bit for each class whose pools have users. */
   private long classes;
@@ -51,8 +48,11 @@ final class TileCloak {
   /** The regions of the fast classes' first level, in or under which a class has released. */
   private final BitSet releasing = new BitSet();
 
-  /** The nodes in or under which any moving class has released. */
-  private final BitSet withVectors = new BitSet();
+  /** By node: whether any class has released in or under it. */
+  private final boolean[] releasedUnder;
+
+  /** By cell: the users that have no vector. */
+  final int[] unmoving;
 
   /** Each object's {@link #slot}, and then its weight. */
   private final LongArrayList released = new LongArrayList();
@@ -63,10 +63,16 @@ final class TileCloak {
   final List<ThinTiles> thinTiles = new ArrayList<>();
   private long globalTile;
 
+  /** Where a class's users start: the pools of some class, and their first node of some level. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Start(int[] pools, long bit, int node, int shift) {}
+
   TileCloak(Grid grid, MotionRule rule, int k, Holdback holdback, long epoch) {
     this.grid = grid;
     this.rule = rule;
     this.k = k;
+    releasedUnder = new boolean[grid.regionsPerTile()];
+    unmoving = new int[grid.regionsPerTile(0)];
     Holdback.Stream stream = Holdback.Stream.CELLS;
     stillNoise = holdback.noise(stream, HoldbackSpec.STILL, Spectrum.STAYING, epoch);
     movingNoise = holdback.noise(stream, HoldbackSpec.MOVING, Spectrum.PASSING, epoch);
@@ -74,10 +80,13 @@ final class TileCloak {
     doubtSums = new DoubtSums(grid, k, holdback, epoch);
     for (long left = rule.slow | rule.fast | 1L << STILL; left != 0; left &= left - 1) {
       int motion = Long.numberOfTrailingZeros(left);
-      boolean fast = (rule.fast >>> motion & 1) != 0;
       pools[motion] = new int[grid.regionsPerTile()];
-      firstLevel[motion] = fast ? rule.fastLevel : 0;
-      firstClass[motion] = fast && rule.fastLevel == grid.topLevel() ? rule.merged(motion) : motion;
+    }
+    for (int motion = 0; motion < pools.length; motion++) {
+      boolean fast = (rule.fast >>> motion & 1) != 0;
+      int level = fast ? rule.fastLevel : 0;
+      int first = fast && level == grid.topLevel() ? rule.merged(motion) : motion;
+      starts[motion] = new Start(pools[first], 1L << first, grid.node(level, 0), 2 * level);
     }
   }
 
@@ -85,18 +94,19 @@ final class TileCloak {
   void add(int inTile, int users) {
     int motion = inTile % Long.SIZE;
     int cell = inTile >>> Motions.BITS;
+    unmoving[cell] += users * Doubt.stillness(inTile);
     if (motion >= Doubt.FIRST_CLASS) {
       doubted.add(cell, motion, users);
       doubtSums.add(cell, motion, users);
     } else {
-      int level = firstLevel[motion];
-      pools[firstClass[motion]][grid.node(level, cell >> (2 * level))] += users;
-      classes |= 1L << firstClass[motion];
+      Start start = starts[motion];
+      start.pools[start.node + (cell >> start.shift)] += users;
+      classes |= start.bit;
     }
   }
 
   /**
-   * Adds the objects of the users given since the last call, in canonical order, and says whether
+   * Adds the objects of the users given since the last tile, in canonical order, and says whether
    * there are any.
    */
   boolean release(int tile, CloakedObjects.Builder objects) {
@@ -115,17 +125,20 @@ final class TileCloak {
       // Or its square's weight would show whether the tile has one position in doubt.
       thinTiles.add(new ThinTiles(grid.quarterPatch(tile), weight, 0, 0));
     }
-    skip(tile);
     return any;
   }
 
-  /** As {@link #release}, for a tile that is too sparse to release anything. */
-  void skip(int tile) {
+  /** Ends a tile, whether or not it had users enough to {@link #release}. */
+  void finish(int tile) {
     for (; classes != 0; classes &= classes - 1) {
-      Arrays.fill(pools[Long.numberOfTrailingZeros(classes)], 0);
+      int motion = Long.numberOfTrailingZeros(classes);
+      Arrays.fill(pools[motion], starts[motion].node, pools[motion].length, 0);
     }
-    withVectors.clear();
-    released.clear();
+    if (!released.isEmpty()) {
+      Arrays.fill(releasedUnder, false);
+      released.clear();
+    }
+    Arrays.fill(unmoving, 0);
     if (!doubtSums.isEmpty()) {
       doubted.clear();
       doubtSums.finish(tile, thinTiles);
@@ -138,7 +151,7 @@ final class TileCloak {
       if (level >= rule.slowLevel) {
         releaseLevel(motion, level);
       }
-      passUp(motion, level, motion);
+      passUp(grid, level, pools[motion], pools[motion]);
     }
     releaseLevel(motion, rule.fastLevel);
     int[] own = pools[motion];
@@ -164,7 +177,7 @@ final class TileCloak {
       merged |= 1L << rule.merged(motion);
       for (int level = rule.fastLevel; level < top; level++) {
         releaseLevel(motion, level);
-        passUp(motion, level, level + 1 == top ? rule.merged(motion) : motion);
+        passUp(grid, level, pools[motion], pools[level + 1 == top ? rule.merged(motion) : motion]);
       }
     }
     classes |= merged;
@@ -176,31 +189,34 @@ final class TileCloak {
   }
 
   private void releaseStill() {
+    int[] still = pools[STILL];
+    int[] waiting = doubted.waiting;
     for (int level = 0; level <= grid.topLevel(); level++) {
-      if (doubtSums.isEmpty()) {
-        releaseLevel(STILL, level);
-      } else {
-        for (int index = 0; index < grid.regionsPerTile(level); index++) {
-          releaseWithDoubted(level, index);
+      int first = grid.node(level, 0);
+      for (int index = 0, end = grid.regionsPerTile(level); index < end; index++) {
+        if (still[first + index] + waiting[first + index] >= k) {
+          releaseStill(level, index);
         }
       }
       if (level < grid.topLevel()) {
-        passUp(STILL, level, STILL);
+        passUp(grid, level, still, still);
+        if (!doubtSums.isEmpty()) {
+          doubted.passUp(level);
+        }
       }
     }
   }
 
-  /** If the pool releases nothing with them, they wait for the next region. */
-  private void releaseWithDoubted(int level, int index) {
+  /** If the pool releases nothing with the positions in doubt, they wait for the next region. */
+  private void releaseStill(int level, int index) {
     int node = grid.node(level, index);
     int[] still = pools[STILL];
-    boolean hasVectors = withVectors.get(node);
-    int admitted = doubted.admitted(globalTile, node, still[node], hasVectors);
+    int admitted = doubted.admitted(globalTile, node, releasedUnder[node]);
     still[node] += admitted;
-    boolean any = still[node] >= k && releasePool(STILL, level, index);
-    still[node] -= any ? 0 : admitted;
-    if (level < grid.topLevel()) {
-      doubted.passUp(node, grid.node(level + 1, index / 4), any ? admitted : 0, any || hasVectors);
+    if (still[node] >= k && releasePool(STILL, level, index)) {
+      doubted.joined(node, admitted);
+    } else {
+      still[node] -= admitted;
     }
   }
 
@@ -209,8 +225,8 @@ final class TileCloak {
     int[] own = pools[motion];
     int first = grid.node(level, 0);
     for (int index = 0, end = grid.regionsPerTile(level); index < end; index++) {
-      if (own[first + index] >= k && releasePool(motion, level, index) && motion != STILL) {
-        noteVector(level, index);
+      if (own[first + index] >= k && releasePool(motion, level, index) && level <= rule.fastLevel) {
+        releasing.set(index >> (2 * (rule.fastLevel - level)));
       }
     }
   }
@@ -220,28 +236,19 @@ final class TileCloak {
     int node = grid.node(level, index);
     int slot = slot(node, motion);
     SmoothNoise noise = motion == STILL ? stillNoise : movingNoise;
-    int weight = Math.max(0, pools[motion][node] - noise.draw(globalTile, slot)) / k * k;
+    int weight = k * noise.groupsLeft(globalTile, slot, pools[motion][node], k);
     if (weight > 0) {
       pools[motion][node] -= weight;
       released.add((long) slot << Integer.SIZE | weight);
+      for (int above = level; above <= grid.topLevel(); above++) {
+        releasedUnder[grid.node(above, index >> (2 * (above - level)))] = true;
+      }
     }
     return weight > 0;
   }
 
-  private void noteVector(int level, int index) {
-    for (int above = level; above <= grid.topLevel(); above++) {
-      int holder = index >> (2 * (above - level));
-      withVectors.set(grid.node(above, holder));
-      if (above == rule.fastLevel) {
-        releasing.set(holder);
-      }
-    }
-  }
-
-  /** Adds what a level's pools have left to their parents' pools of some class. */
-  private void passUp(int motion, int level, int toClass) {
-    int[] from = pools[motion];
-    int[] to = pools[toClass];
+  /** Adds a level's numbers, which are by node, to their parents'. */
+  static void passUp(Grid grid, int level, int[] from, int[] to) {
     int end = grid.node(level + 1, 0);
     for (int node = grid.node(level, 0), parent = end; node < end; node += 4) {
       to[parent++] += from[node] + from[node + 1] + from[node + 2] + from[node + 3];

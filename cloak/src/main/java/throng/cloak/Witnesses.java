@@ -21,10 +21,9 @@ final class Witnesses {
   private final SmoothNoise noise;
 
   /** By node: those that are in no pool yet, and the witnesses, which may be. */
-  private final int[] waiting;
+  final int[] waiting;
 
   private final int[] witnesses;
-  private final boolean[] releasedUnder;
 
   /** Whether the last region had too few witnesses for those that wait there. */
   boolean withheld;
@@ -35,7 +34,6 @@ final class Witnesses {
     noise = holdback.noise(Holdback.Stream.WITNESSES, HoldbackSpec.STILL, epoch);
     waiting = new int[grid.regionsPerTile()];
     witnesses = new int[waiting.length];
-    releasedUnder = new boolean[waiting.length];
   }
 
   void add(int cell, int tallyClass, int users) {
@@ -46,24 +44,32 @@ final class Witnesses {
     }
   }
 
-  /** How many may join so many others in a region's pool: all that wait there, or none. */
-  int admitted(long globalTile, int node, int others, boolean hasVectors) {
-    boolean matters = waiting[node] > 0 && waiting[node] + others >= k;
-    withheld = matters && !hasVectors && !releasedUnder[node] && !vouch(globalTile, node);
-    return matters && !withheld ? waiting[node] : 0;
+  /**
+   * How many may join a region's pool, which has k or more with them: all that wait there, or none.
+   */
+  int admitted(long globalTile, int node, boolean releasedUnder) {
+    withheld = waiting[node] > 0 && !releasedUnder && !vouch(globalTile, node);
+    return withheld ? 0 : waiting[node];
   }
 
-  /** Ends a region under the tile, whose pool has kept so many. */
-  void passUp(int node, int parent, int kept, boolean released) {
-    waiting[parent] += waiting[node] - kept;
-    witnesses[parent] += witnesses[node];
-    releasedUnder[parent] |= released || releasedUnder[node];
+  /** Notes that a region's pool has kept so many. */
+  void joined(int node, int users) {
+    waiting[node] -= users;
+  }
+
+  /** Ends a level under the tile's. */
+  void passUp(int level) {
+    withheld = false;
+    if (level >= Doubt.lowestLevel(grid)) {
+      TileCloak.passUp(grid, level, waiting, waiting);
+      TileCloak.passUp(grid, level, witnesses, witnesses);
+    }
   }
 
   void clear() {
     Arrays.fill(waiting, 0);
     Arrays.fill(witnesses, 0);
-    Arrays.fill(releasedUnder, false);
+    withheld = false;
   }
 
   private boolean vouch(long globalTile, int node) {

@@ -9,6 +9,7 @@ import static throng.model.HoldbackSpec.STILL;
 import com.google.common.math.PairedStatsAccumulator;
 import com.google.common.math.Stats;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,27 @@ class HoldbackTest {
         assertThat(stats.mean()).isCloseTo(80, within(0.3));
         assertThat(stats.populationStandardDeviation()).isCloseTo(15, within(0.25));
       }
+    }
+  }
+
+  @Test
+  void theGroupsThatBoundsSettleAreThoseThatTheDrawLeaves() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 200; round++) {
+      Holdback holdback = new Holdback(new byte[] {(byte) round}, round % 8 / 2.0);
+      Spectrum spectrum = random.nextBoolean() ? Spectrum.STAYING : Spectrum.PASSING;
+      SmoothNoise noise = holdback.noise(CELLS, STILL, spectrum, random.nextInt());
+      int k = random.nextInt(1, 40);
+      int[] users = random.ints(10_000, 0, 400).toArray();
+
+      assertThat(
+              IntStream.range(0, users.length)
+                  .map(key -> noise.groupsLeft(key, 7, users[key], k))
+                  .toArray())
+          .isEqualTo(
+              IntStream.range(0, users.length)
+                  .map(key -> Math.max(0, users[key] - noise.draw(key, 7)) / k)
+                  .toArray());
     }
   }
 

@@ -65,7 +65,7 @@ class WitnessesTest {
     few.add(0, Doubt.FIRST_CLASS, RULES.k() - 1);
 
     for (long tile = 0; tile < 5000; tile++) {
-      assertThat(few.admitted(tile, GRID.node(1, 0), 0, false)).isZero();
+      assertThat(few.admitted(tile, GRID.node(1, 0), false)).isZero();
     }
   }
 

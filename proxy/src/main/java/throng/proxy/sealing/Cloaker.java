@@ -15,14 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import throng.cloak.CellTally;
-import throng.cloak.CloakedPartition;
-import throng.cloak.Doubt;
-import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
-import throng.cloak.PartitionCloak;
-import throng.cloak.ThinTiles;
-import throng.model.Block;
-import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Rules;
@@ -36,7 +29,6 @@ import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.places.PlaceCloak;
 import throng.proxy.places.PlaceTally;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
@@ -187,48 +179,21 @@ public final class Cloaker {
     ListMultimap<Integer, byte[]> tallies = MultimapBuilder.hashKeys().arrayListValues().build();
     fetched.forEach(
         some -> some.tallies().forEach(each -> tallies.put(each.partition(), each.bytes())));
-    Rules rules = geography.rules();
-    Grid grid = geography.grid();
-    Holdback holdback = secret.holdback(rules);
+    Holdback holdback = secret.holdback(geography.rules());
     Map<Integer, byte[]> ofPlaces = cloakPlaces(task, geography, holdback, tallies);
+    CellCloak cells =
+        new CellCloak(
+            parameters, geography.rules(), geography.grid(), holdback, task.terms().epoch());
     List<CloakedBlock> blocks = new ArrayList<>();
-    List<DoubtedRegion> doubted = new ArrayList<>();
-    List<ThinTiles> thin = new ArrayList<>();
-    PlotCounts.Builder present = new PlotCounts.Builder();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
         byte[] block = Objects.requireNonNull(ofPlaces.get(partition));
         blocks.add(new CloakedBlock(partition, block, 0, 0, 0, new int[0]));
-        continue;
+      } else {
+        List<CellTally> own = tallies.get(partition).stream().map(CellTally::new).toList();
+        blocks.add(cells.cloak(partition, own, task.takeBack()));
       }
-      List<CellTally> cells = tallies.get(partition).stream().map(CellTally::new).toList();
-      CloakedPartition cloaked =
-          PartitionCloak.apply(
-              parameters,
-              rules,
-              grid,
-              holdback,
-              task.terms().epoch(),
-              partition,
-              cells,
-              (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
-      doubted.addAll(cloaked.doubted());
-      thin.addAll(cloaked.thin());
-      if (task.takeBack()) {
-        cloaked = cloaked.takeBack(grid, rules.k());
-      }
-      present.addReleased(grid, cloaked.objects());
-      byte[] block =
-          new Block(task.terms().epoch(), partition, cloaked.objects()).encode(rules.k());
-      blocks.add(
-          new CloakedBlock(
-              partition,
-              block,
-              cloaked.weight(),
-              cloaked.releasedTiles(),
-              cloaked.inBlankTiles(),
-              cloaked.denseTiles().toArray()));
     }
-    return new Cloaked(blocks, present.build(), doubted, ThinTiles.merged(thin));
+    return cells.reply(blocks);
   }
 }

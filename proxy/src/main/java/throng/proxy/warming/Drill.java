@@ -8,12 +8,7 @@ import java.util.stream.IntStream;
 import throng.client.Verdict;
 import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
-import throng.cloak.CloakedPartition;
-import throng.cloak.Doubt;
 import throng.cloak.Holdback;
-import throng.cloak.PartitionCloak;
-import throng.model.Block;
-import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Rules;
@@ -25,8 +20,8 @@ import throng.proxy.phones.Journal;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.ScanContext;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.sealing.CellCloak;
 import throng.proxy.wire.Doubts;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
@@ -135,28 +130,16 @@ final class Drill {
   /** As if three talliers had the same phones, so that some tiles are crowded. */
   private void cloak(EpochScanner.Output output) {
     Holdback holdback = new Holdback(new byte[1], rules.holdback());
-    Grid grid = geography.grid();
-    PlotCounts.Builder present = new PlotCounts.Builder();
-    output
-        .tallies()
-        .forEach(
-            (partition, bytes) -> {
-              if (!Partitions.holdsPlaces(partition)) {
-                CloakedPartition cloaked =
-                    PartitionCloak.apply(
-                        parameters,
-                        rules,
-                        grid,
-                        holdback,
-                        epoch,
-                        partition,
-                        Collections.nCopies(3, new CellTally(bytes)),
-                        (cell, motion, users) ->
-                            present.add(grid, cell, Doubt.isStill(motion), users));
-                present.addReleased(grid, cloaked.objects());
-                new Block(epoch, partition, cloaked.objects()).encode(rules.k());
-              }
-            });
-    present.build();
+    CellCloak cells = new CellCloak(parameters, rules, geography.grid(), holdback, epoch);
+    cells.reply(
+        output.tallies().entrySet().stream()
+            .filter(tally -> !Partitions.holdsPlaces(tally.getKey()))
+            .map(
+                tally ->
+                    cells.cloak(
+                        tally.getKey(),
+                        Collections.nCopies(3, new CellTally(tally.getValue())),
+                        false))
+            .toList());
   }
 }

@@ -3,15 +3,17 @@ package throng.proxy.wire;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
-import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import throng.model.CloakedObjects;
 import throng.model.Completeness;
 import throng.model.Grid;
@@ -85,29 +87,33 @@ public record PlotCounts(
     return phones;
   }
 
-  /** Adds phones up. It is quickest if each tile's come together. */
+  /** Adds phones up. */
   public static final class Builder {
-    /** For each tile, the still phones in each plot and corner, and then all its phones. */
-    private final Int2ObjectMap<int[]> counts = new Int2ObjectOpenHashMap<>();
+    private final LongList phones = new LongArrayList();
+
+    /** For some tiles, the still phones in each plot and corner. */
+    private final Int2ObjectMap<int[]> still = new Int2ObjectOpenHashMap<>();
 
     /** For each tile, the weight of its objects. */
     private final Int2IntOpenHashMap released = new Int2IntOpenHashMap();
 
-    private int lastTile = TileCounts.NO_TILE;
-    private int[] ofLastTile = {};
+    /** Each tile is added once. */
+    public void addTile(int tile, int all) {
+      phones.add(TileCounts.pack(tile, all));
+    }
 
-    /** Takes a cell as {@link Grid#cellAt} gives it. */
-    public void add(Grid grid, long cell, boolean still, int phones) {
-      int tile = grid.tileOfCell(cell);
-      if (tile != lastTile) {
-        lastTile = tile;
-        ofLastTile = counts.computeIfAbsent(tile, unused -> new int[COUNTS + 1]);
-      }
-      ofLastTile[COUNTS] += phones;
-      if (still) {
-        int spot = spot(grid, cell);
-        ofLastTile[spot / CORNERS] += phones;
-        ofLastTile[PLOTS + spot % CORNERS] += phones;
+    /** Says where the still ones among a tile's phones are, by its cells. */
+    public void addStill(Grid grid, int tile, int[] byCell) {
+      int[] counts = still.computeIfAbsent(tile, unused -> new int[COUNTS]);
+      int cellsOfSpot = Math.max(1, byCell.length / SPOTS);
+      for (int first = 0; first < byCell.length; first += cellsOfSpot) {
+        int sum = 0;
+        for (int cell = first; cell < first + cellsOfSpot; cell++) {
+          sum += byCell[cell];
+        }
+        int spot = spot(grid, first);
+        counts[spot / CORNERS] += sum;
+        counts[PLOTS + spot % CORNERS] += sum;
       }
     }
 
@@ -123,35 +129,33 @@ public record PlotCounts(
      * rank by exact counts would let one phone decide which tile is the last.
      */
     public PlotCounts build() {
-      Comparator<Integer> byWeight =
-          Comparator.comparingInt((Integer tile) -> released.get(tile.intValue()))
-              .thenComparing(Comparator.reverseOrder());
-      return withPlotsOf(
-          released.keySet().stream()
-              .collect(Comparators.greatest(Completeness.MAX_TILES, byWeight)));
+      long[] ranked =
+          released
+              .keySet()
+              .intStream()
+              .mapToLong(tile -> (long) -released.get(tile) << Integer.SIZE | tile)
+              .toArray();
+      Arrays.sort(ranked);
+      int[] heaviest = new int[Math.min(ranked.length, Completeness.MAX_TILES)];
+      Arrays.setAll(heaviest, at -> (int) ranked[at]);
+      return withPlotsOf(Ints.asList(heaviest));
     }
 
     /** With the plots of some tiles. */
     public PlotCounts withPlotsOf(Collection<Integer> plotted) {
-      int[] tiles = counts.keySet().toIntArray();
-      Arrays.sort(tiles);
-      TileCounts byTile =
-          new TileCounts(
-              tiles, IntStream.of(tiles).map(each -> counts.get(each)[COUNTS]).toArray());
-      int[] keys =
-          plotted.stream()
-              .mapToInt(Integer::intValue)
-              .filter(counts::containsKey)
-              .sorted()
-              .flatMap(tile -> IntStream.range(0, COUNTS).map(at -> tile << KEY_SHIFT | at))
-              .filter(key -> count(key) != 0)
-              .toArray();
+      IntList keys = new IntArrayList();
+      IntList counts = new IntArrayList();
+      for (int tile : plotted.stream().mapToInt(Integer::intValue).sorted().toArray()) {
+        int[] own = still.getOrDefault(tile, new int[0]);
+        for (int at = 0; at < own.length; at++) {
+          if (own[at] != 0) {
+            keys.add(tile << KEY_SHIFT | at);
+            counts.add(own[at]);
+          }
+        }
+      }
       return new PlotCounts(
-          byTile, new TileCounts(keys, IntStream.of(keys).map(this::count).toArray()));
-    }
-
-    private int count(int key) {
-      return counts.get(key >> KEY_SHIFT)[key & ((1 << KEY_SHIFT) - 1)];
+          TileCounts.ofPacked(phones), new TileCounts(keys.toIntArray(), counts.toIntArray()));
     }
   }
 }

@@ -51,12 +51,12 @@ public record TileCounts(int[] tiles, int[] counts) {
     return new TileCounts(tiles, counts);
   }
 
-  private static long pack(int tile, int count) {
+  static long pack(int tile, int count) {
     return (long) tile << Integer.SIZE | Integer.toUnsignedLong(count);
   }
 
   /** Takes {@linkplain #pack packed} counts of different tiles, in any order. */
-  private static TileCounts ofPacked(LongList packed) {
+  static TileCounts ofPacked(LongList packed) {
     long[] sorted = packed.toLongArray();
     Arrays.sort(sorted);
     TileCounts all = new TileCounts(new int[sorted.length], new int[sorted.length]);

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,23 +159,35 @@ class EvenLossTest {
   }
 
   private double error(PatchCover cover, double loss, long secret) {
-    PlotCounts.Builder counted = new PlotCounts.Builder();
-    PlotCounts.Builder missing = new PlotCounts.Builder();
-    Set<Integer> tiles = new HashSet<>();
+    List<Phone> counted = new ArrayList<>();
+    List<Phone> missing = new ArrayList<>();
     int stored = 0;
     int asked = 0;
     int left = 0;
     for (Phone phone : phones) {
       boolean lost = !phone.spared && random.nextDouble() < loss;
-      (lost ? missing : counted).add(GRID, phone.cell, phone.still, 1);
-      tiles.add(GRID.tileOfCell(phone.cell));
+      (lost ? missing : counted).add(phone);
       stored += lost ? 0 : 1;
       asked += phone.asked ? 1 : 0;
       left += phone.asked && !lost ? 1 : 0;
     }
-    Completeness said =
-        judge(counted.withPlotsOf(tiles), missing.withPlotsOf(tiles), stored, secret);
+    Completeness said = judge(plots(counted), plots(missing), stored, secret);
     return Math.abs(cover.coverage(said, 1).share() - (double) left / asked);
+  }
+
+  private static PlotCounts plots(List<Phone> some) {
+    PlotCounts.Builder counts = new PlotCounts.Builder();
+    Map<Integer, List<Phone>> byTile =
+        some.stream().collect(Collectors.groupingBy(phone -> GRID.tileOfCell(phone.cell)));
+    byTile.forEach(
+        (tile, theirs) -> {
+          int[] byCell = new int[GRID.regionsPerTile(0)];
+          theirs.forEach(
+              phone -> byCell[(int) (phone.cell % byCell.length)] += phone.still ? 1 : 0);
+          counts.addTile(tile, theirs.size());
+          counts.addStill(GRID, tile, byCell);
+        });
+    return counts.withPlotsOf(byTile.keySet());
   }
 
   private static Completeness judge(

@@ -2,6 +2,7 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +52,9 @@ class LastPlotsTest {
     PlotCounts.Builder counts = new PlotCounts.Builder();
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     for (int tile = 0; tile <= Completeness.MAX_TILES; tile++) {
-      long cell = (long) tile << (2 * grid.topLevel());
       int phones = tile == 0 ? inFirst : tile == Completeness.MAX_TILES ? inLast : 500;
-      counts.add(grid, cell, true, phones);
+      counts.addTile(tile, phones);
+      counts.addStill(grid, tile, Arrays.copyOf(new int[] {phones}, grid.regionsPerTile(0)));
       objects.add(CloakedObjects.key(grid.region(tile, 0, 0), 0), phones < 500 ? 300 : 400);
     }
     counts.addReleased(grid, objects.build());
