@@ -17,6 +17,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -58,6 +59,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   /** The pending timeouts, and one more unless the loop may sleep. */
   private int clockUsers = 1;
+
+  /** Apart, so that a process that never asks loads no management classes. */
+  private static final class Threads {
+    static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+  }
 
   /** {@code onBroken} is given whatever a task throws. */
   public NettyLoop(long clockOffsetMillis, Consumer<Throwable> onBroken) {
@@ -143,7 +149,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public long workedMillis() {
-    return NANOSECONDS.toMillis(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    return NANOSECONDS.toMillis(Threads.BEAN.getCurrentThreadCpuTime());
   }
 
   @Override

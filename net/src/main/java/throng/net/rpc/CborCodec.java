@@ -2,12 +2,14 @@ package throng.net.rpc;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -15,11 +17,12 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.function.Supplier;
 import throng.model.Catalog;
 import throng.model.FormatException;
 
 /** See {@link Codec#cbor}. */
-record CborCodec<T>(Class<T> type) implements Codec<T> {
+final class CborCodec<T> implements Codec<T> {
   private static final ObjectMapper MAPPER =
       CBORMapper.builder()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -29,6 +32,16 @@ record CborCodec<T>(Class<T> type) implements Codec<T> {
                   .addSerializer(Catalog.class, new StdDelegatingSerializer(new ToBytes()))
                   .addDeserializer(Catalog.class, new StdDelegatingDeserializer<>(new ToCatalog())))
           .build();
+
+  private final Class<T> type;
+
+  /** Made at its first use, since most processes read few kinds of message. */
+  private final Supplier<ObjectReader> reader;
+
+  CborCodec(Class<T> type) {
+    this.type = type;
+    reader = Suppliers.memoize(() -> MAPPER.readerFor(type));
+  }
 
   /** A catalog travels as it is stored, so that no reader can skip a field and hand the rest on. */
   private static final class ToBytes extends StdConverter<Catalog, byte[]> {
@@ -94,7 +107,7 @@ record CborCodec<T>(Class<T> type) implements Codec<T> {
   public T read(ByteBuf in) {
     try {
       byte[] bytes = ByteBufUtil.getBytes(in, in.readerIndex(), in.readableBytes(), false);
-      T message = MAPPER.readValue(bytes, type);
+      T message = reader.get().readValue(bytes);
       if (message != null) {
         return message;
       }

@@ -39,7 +39,8 @@ final class LeaderWatch {
         ledger
             .leader()
             .filter(
-                leader -> !leader.equals(self) && peers.links().slowToLead(leader, busyMillis()))
+                leader ->
+                    !leader.equals(self) && peers.links().slowToLead(leader, this::busyMillis))
             .orElse(null);
     if (slowLeader == null) {
       return false;

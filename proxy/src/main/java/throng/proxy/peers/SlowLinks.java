@@ -2,6 +2,7 @@ package throng.proxy.peers;
 
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import throng.model.ClockSource;
@@ -49,10 +50,15 @@ public final class SlowLinks {
    *
    * @param busyMillis how much slower the lead would make this one too
    */
-  boolean slowToLead(String proxy, long busyMillis) {
+  boolean slowToLead(String proxy, LongSupplier busyMillis) {
     boolean gone = peers.peer(proxy).failed;
+    if (!gone && linkMillis(proxy) < peers.hedgeMillis(SLOW_TO_LEAD_MILLIS)) {
+      return false;
+    }
     long millis =
-        gone ? clock.timeoutMillis(PeerClient.SILENCE_MILLIS) : linkMillis(proxy) - busyMillis;
+        gone
+            ? clock.timeoutMillis(PeerClient.SILENCE_MILLIS)
+            : linkMillis(proxy) - busyMillis.getAsLong();
     return (gone || (millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS) && isOnlyFault(proxy)))
         && millis / TIMES_SLOWER > lagMillis();
   }

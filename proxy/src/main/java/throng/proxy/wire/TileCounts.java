@@ -2,7 +2,7 @@ package throng.proxy.wire;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -98,9 +98,9 @@ public record TileCounts(int[] tiles, int[] counts) {
     return some;
   }
 
-  /** Their sum. */
+  /** Their sum. It keeps the tiles' order, which is the quickest to look others up in. */
   public static Map<Integer, Integer> byTile(List<TileCounts> some) {
-    Int2IntOpenHashMap sums = new Int2IntOpenHashMap();
+    Int2IntLinkedOpenHashMap sums = new Int2IntLinkedOpenHashMap();
     for (TileCounts each : some) {
       for (int i = 0; i < each.tiles.length; i++) {
         sums.addTo(each.tiles[i], each.counts[i]);
