@@ -66,6 +66,9 @@ public final class Publisher {
   /** A majority of storage has notice of every epoch up to this one. */
   private long noticed = Epochs.NONE;
 
+  /** The last that was signed. It leaves only once its epoch is decided. */
+  private @Nullable SignedNotice lastNotice;
+
   private long expiryOfferedAt = Long.MIN_VALUE;
 
   /** The oldest release when a server last said that it can't write. */
@@ -76,6 +79,8 @@ public final class Publisher {
 
   /** The oldest release when the problem came. Another proxy may have published it since. */
   private long problemEpoch = Epochs.NONE;
+
+  private record SignedNotice(long epoch, CompletableFuture<Signed> signed) {}
 
   /** {@code onClaim} runs when the other proxies should hear at once of {@link #claims}. */
   public Publisher(
@@ -206,6 +211,7 @@ public final class Publisher {
           problem = null;
           delivered = Math.max(delivered, epoch);
           phases.finished(Phase.PUBLISHED, epoch);
+          signedNotice(epoch + 1);
           poll();
         },
         failure -> {
@@ -259,7 +265,7 @@ public final class Publisher {
       return CompletableFuture.completedFuture(null);
     }
     long epoch = ledgerClient.now().lastEpoch();
-    return sign(new Notice(epoch, true).encode())
+    return signedNotice(epoch)
         .thenCompose(signed -> toMajority(PublishProtocol.NOTICE, signed))
         // Any later ledger will see the notice. One that began before it must not exist.
         .thenCompose(given -> ledgerClient.confirmHistory())
@@ -271,6 +277,14 @@ public final class Publisher {
               }
               noticed = epoch;
             });
+  }
+
+  /** It is signed ahead, since the workers are busiest just after a decision. */
+  private CompletableFuture<Signed> signedNotice(long epoch) {
+    if (lastNotice == null || lastNotice.epoch != epoch) {
+      lastNotice = new SignedNotice(epoch, sign(new Notice(epoch, true).encode()));
+    }
+    return lastNotice.signed;
   }
 
   /** Storage may be too full to publish, and only the newest decision's mark can make room. */
