@@ -3,8 +3,8 @@ package throng.proxy.sources;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import throng.model.Grid;
 import throng.proxy.sources.Patches.PatchId;
@@ -47,14 +47,23 @@ public record Census(
         .toList();
   }
 
+  /** They stay in order, and of equals the first are kept. */
   private static List<PatchId> fullest(List<PatchId> keys, PatchSums phones, int most) {
-    return keys.size() <= most
-        ? keys
-        : keys.stream()
-            .sorted(Comparator.comparingDouble(key -> -phones.of(key)))
-            .limit(most)
-            .sorted(Comparator.comparingInt(PatchId::id))
-            .toList();
+    if (keys.size() <= most) {
+      return keys;
+    }
+    double[] all = keys.stream().mapToDouble(phones::of).toArray();
+    Arrays.sort(all);
+    double least = all[all.length - most];
+    long ties =
+        Arrays.stream(all, all.length - most, all.length).filter(each -> each == least).count();
+    List<PatchId> kept = new ArrayList<>(most);
+    for (PatchId key : keys) {
+      if (phones.of(key) > least || (phones.of(key) == least && ties-- > 0)) {
+        kept.add(key);
+      }
+    }
+    return kept;
   }
 
   private static ImmutableIntArray pack(List<PatchId> keys, PatchSums phones) {
