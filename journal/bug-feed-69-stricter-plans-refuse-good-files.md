@@ -15,4 +15,6 @@ The first mend let such an id find a row of any area. The next tester showed tha
 **Still open,** each with a message, and each settled by `--column`:
 
 - An event's `plmn` is taken for its cell's, as multimno has it. Where it is the subscriber's, or a shared mast's second, the event is `invalid`. `anEventsPlmnMayBeItsSubscribers` is marked.
+  No rule on a row can be right. `mcc` 222, `mnc` 1, `plmn` 26201 and cell 8 is a German visitor at an Italian cell in one file, and an Italian at a German cell in another.
+  Going by whichever is the plan's country would put the second on Italy's cell 8 in silence, which is [feed-61](bug-feed-61-the-wrong-cell.md).
 - Events with both `rat` and `technology`, or both `eci` and `nci`, are refused. So are plans with both `cgi` and `ci`, or with `lac` and `tac` both filled.
