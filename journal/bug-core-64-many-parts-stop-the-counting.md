@@ -26,7 +26,7 @@ Other messages were read for the same mistake. A feed's due rows grow with laten
 
 ## The busy parts
 
-The tester's script, with all nodes and feeds on three shared cores, and proxies of 2 GB:
+The tester's script, before the changes below, with all nodes and feeds on three shared cores, and proxies of 2 GB:
 
 | Sources of 1,024 parts | Busy parts in all | Epochs late by, at worst | Proxies' cores |
 |---|---|---|---|
@@ -35,15 +35,26 @@ The tester's script, with all nodes and feeds on three shared cores, and proxies
 | 64 | 65,536 | 8.1 s | 1.6 |
 | 64, beside a test run on the same cores | 65,536 | 38.7 s, and shed | 1.9 |
 
-Each part that has rows is a sender, which every scan sums, the sealer judges, and every decision keeps, at 409 bytes. A ledger's entry has at most 48 MiB. So by that arithmetic no epoch is decided beyond about 120,000 busy parts, on any machine.
-The stated limit is 262,144.
+Each part that has rows is a sender, which every scan sums, the sealer judges, and every decision kept, at 409 bytes. A ledger's entry has at most 48 MiB, so no epoch could be decided beyond about 120,000 of the stated 262,144.
 
-From version 8, a source's senders are `PackedSenders`: varints, each a step from the sender before. `FeedMessagesTest.theMostSourcesOfTheMostBusyPartsFitADecision` was marked, and passes.
-
-A profile at 65,536 has no one hot spot: scans took 27% of the samples, judging 21%, decoding CBOR 12%, and the ledger 12%. Summing senders' counts took 7%, and the doubts' digest 5%. Those two were mended after the runs above.
-
-| Option | Why not yet |
+| Change | Why |
 |---|---|
-| Store senders by position, not by field names | It should fit an entry, but a close would still take about four times the 8 s above. |
+| From version 8, a source's senders are `PackedSenders`: varints, each a step from the sender before | An entry of 32,768 busy parts has 3.3 MB, or 100 bytes a part. |
+| From version 8, a decision's doubts are `PackedDoubts`, in memory too | In an outage every part is doubted, and 128 decisions are kept. A doubt takes under 8 bytes, so an entry has about 51 a part when all is well. As objects they would have taken over 1 GB, by arithmetic. |
+| Sources are judged side by side, each with its own copy of the noise | Judging was a quarter of all work but compiling and collecting, and two thirds of it was in the sources' own judges. |
+| A run's accounts of the epoch are listed once | They were listed again for each of its parts, if its word was late. |
+| A memory's doubts are worked out once | Each guess at a scan's terms listed and sorted them, on the loop. |
+| A sender's counts leave out those that are 0 | Most of the 19 are. Every release reads an absent one as 0. |
+
+The last four were not timed apart. `FeedMessagesTest.theMostSourcesOfTheMostBusyPartsFitADecision` was marked, and passes. `PackedSendersTest` and `PackedDoubtsTest` have the formats.
+
+**At the limit, in virtual time.** Three proxies and 256 feeds of 1,024 parts ran in one process, with a phone in each part. All 262,144 reports of each of six epochs were counted, and all sources were complete from the second.
+The longest entry had 13 MB, and 24 MB after all but one feed stopped. An epoch took 23 to 38 s of CPU for all nodes and feeds together, with compiling and collecting, on a crowded host.
+
+**Open: it has not been shown to be on time.** One run of the script with 256 sources, after only the first change, had proxies of 1.4 GB and about four cores in all. No node exited, but it shed, and was over a minute late.
+When all sources stop together, `Shortfall.addMissing` goes through every source's senders for each source, which took 16 s of CPU in two epochs.
+
+| Option | Why not |
+|---|---|
 | A feed joins its small parts into one sender | A partition whose producer stops would hide among the others, and a short count would read `true`. |
-| Judge sources side by side, and store only the senders that changed | It is the likely fix, with packed counts. It changes `proxy.sources` and the ledger's format, and has not been tried. |
+| Store only the senders that changed | Every busy one does. |

@@ -13,7 +13,7 @@ No envelope changes its version. Nothing here is written or sent before `upgrade
 - To manifests, estimator 4.
 - To the ledger, `version` in a decision: the cluster version of its scan; and the kind `NOTED` of a town that is short.
 - To the ledger, a source's `bornMillis` and a sender's `walkedOut`, which [tell a neighbour from an heir](bug-cover-135-phones-that-walk-out-pass-for-a-handover.md).
-- To the ledger, a source's senders as [packed bytes](bug-core-64-many-parts-stop-the-counting.md).
+- To the ledger, a source's senders and a decision's doubts as [packed bytes](bug-core-64-many-parts-stop-the-counting.md).
 
 ## Sent
 

@@ -23,6 +23,7 @@ import throng.cloak.Holdback;
 import throng.cloak.RestObject;
 import throng.cloak.ThinTiles;
 import throng.cloak.VagueCloak;
+import throng.model.Build;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
@@ -244,7 +245,9 @@ final class ReleaseBuilder {
             draft.forgetsVisitors(),
             draft.keepsShed(),
             memory,
-            doubts.equals(Doubts.NONE) ? null : doubts,
+            doubts.equals(Doubts.NONE)
+                ? null
+                : draft.version() >= Build.VERSION_8 ? doubts.packed() : doubts,
             draft.crowding(),
             draft.version());
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());

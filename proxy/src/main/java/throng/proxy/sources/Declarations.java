@@ -28,6 +28,7 @@ final class Declarations {
   private final ListMultimap<Integer, Declared> bySender = ArrayListMultimap.create();
   private final Map<Integer, Boolean> closed = new HashMap<>();
   private final Map<Long, Lost> lostByRun = new HashMap<>();
+  private final Map<Long, OfEpoch> ofEpochByRun = new HashMap<>();
   private final long newestOfRequests;
 
   /** An account, and the run that gave it. */
@@ -42,13 +43,17 @@ final class Declarations {
   /** A run's rows that were due in the undecided epochs, and those that were not tallied. */
   record Lost(long rows, long due) {}
 
+  /** How many accounts a run has of this epoch, and the time of their newest good row. */
+  private record OfEpoch(int accounts, long newestMillis) {}
+
   /** Some accounts together. */
   record Accounts(List<Declared> all) {
     long sum(ToLongFunction<Account> number) {
-      return all.stream()
-          .map(Declared::account)
-          .mapToLong(number)
-          .reduce(0, LongMath::saturatedAdd);
+      long sum = 0;
+      for (Declared each : all) {
+        sum = LongMath.saturatedAdd(sum, number.applyAsLong(each.account));
+      }
+      return sum;
     }
 
     /** Their rows of any kind. */
@@ -161,7 +166,8 @@ final class Declarations {
         long last = own.get(own.size() - 1).last();
         long newest = Math.min(tallied(each.run).newestMillis(), facts.endMillis());
         // Its other parts' rows say nothing of one that had stopped before them.
-        long stated = each.run.accountsOf(facts.epoch()).size() == 1 ? last : newestOf(each.run);
+        OfEpoch ofRun = ofEpochByRun.computeIfAbsent(each.run.feed(), feed -> ofEpoch(each.run));
+        long stated = ofRun.accounts == 1 ? last : ofRun.newestMillis;
         all.add(new Span(last, last + Math.max(0, newest - stated)));
       }
     }
@@ -178,12 +184,15 @@ final class Declarations {
         .orElse(0);
   }
 
-  private long newestOf(Progress run) {
-    return run.accountsOf(facts.epoch()).stream()
-        .flatMap(each -> each.stretches().stream())
-        .mapToLong(Span::last)
-        .max()
-        .orElseThrow();
+  private OfEpoch ofEpoch(Progress run) {
+    List<Account> all = run.accountsOf(facts.epoch());
+    return new OfEpoch(
+        all.size(),
+        all.stream()
+            .flatMap(each -> each.stretches().stream())
+            .mapToLong(Span::last)
+            .max()
+            .orElseThrow());
   }
 
   private Run tallied(Progress run) {

@@ -15,7 +15,10 @@ import throng.proxy.wire.ScanCounts.Ground;
 import throng.proxy.wire.SenderCount;
 import throng.proxy.wire.TileCounts;
 
-/** Where an epoch's scan found the phones of each group of senders. */
+/**
+ * Where an epoch's scan found the phones of each group of senders. Sources that are judged side by
+ * side may ask what their senders have left or gained.
+ */
 final class Grounds {
   private static final Ground NOWHERE = new Ground(0, TileCounts.NONE, TileCounts.NONE);
 
@@ -77,12 +80,12 @@ final class Grounds {
   }
 
   /** Whether a source's replaced senders have left most of some tile's phones behind. */
-  boolean emptied(String source) {
+  synchronized boolean emptied(String source) {
     return left.computeIfAbsent(source, this::findLeft).emptied;
   }
 
   /** How many they have left in the tiles of whose phones that is over some share. */
-  double leftInTowns(String source, double share) {
+  synchronized double leftInTowns(String source, double share) {
     PatchSums phones = left.computeIfAbsent(source, this::findLeft).phones;
     return phones.at(PatchLevel.TILE).stream()
         .filter(key -> phones.of(key) > share * (phones.of(key) + held.noisy(key)))

@@ -152,13 +152,14 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
     List<SourceJudge> judge(Grounds grounds) {
       SortedSet<String> names = new TreeSet<>(Sets.union(remembered.keySet(), runs.keySet()));
       facts.catalog().sources().forEach(source -> names.add(source.name()));
-      List<Subject> subjects = names.stream().flatMap(name -> subject(name).stream()).toList();
+      List<Subject> subjects =
+          names.parallelStream().flatMap(name -> subject(name).stream()).toList();
       double nameless =
           subjects.stream()
               .mapToDouble(each -> (double) each.declared().all().sum(Account::nameless))
               .sum();
       double placed = Math.min(1, (double) facts.counts().placedNameless() / Math.max(1, nameless));
-      return subjects.stream()
+      return subjects.parallelStream()
           .map(each -> new SourceJudge(each, senders(each), grounds, placed))
           .toList();
     }
@@ -191,7 +192,7 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
                 SenderCount count =
                     SenderCount.sum(number, ids.stream().map(facts::countOf).toList());
                 return new Subject(
-                    facts, patches.noise(), before, limits, declared, count, everybody);
+                    facts, patches.noise().copy(), before, limits, declared, count, everybody);
               });
     }
 

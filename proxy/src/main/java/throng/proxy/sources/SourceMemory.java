@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
@@ -54,6 +57,16 @@ public record SourceMemory(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Integer> retired) {
   public static final SourceMemory NONE = awaiting(List.of());
+
+  /**
+   * By identity. Every guess at a scan's terms asks for them, and they take a look at each sender.
+   */
+  private static final LoadingCache<SourceMemory, Doubts> DOUBTS =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .maximumSize(4)
+          .concurrencyLevel(1)
+          .build(CacheLoader.from(SourceMemory::findDoubts));
 
   /** In place of the memory of a release that had no sources, and last counted so many phones. */
   public static SourceMemory after(long phones) {
@@ -127,6 +140,10 @@ public record SourceMemory(
 
   /** What the next epoch's scan is told. */
   public Doubts doubts() {
+    return DOUBTS.getUnchecked(this);
+  }
+
+  private Doubts findDoubts() {
     List<Doubt> doubts = new ArrayList<>();
     for (int source = 0; source < states.size(); source++) {
       for (Sender each : states.get(source).senders()) {

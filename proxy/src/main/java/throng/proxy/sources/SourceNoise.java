@@ -91,12 +91,17 @@ public final class SourceNoise {
         .parallel()
         .forEach(
             task -> {
-              SourceNoise own = new SourceNoise(holdback, k, epoch);
+              SourceNoise own = copy();
               for (int at = task * size; at < Math.min(keys.size(), (task + 1) * size); at++) {
                 results[at] = work.applyAsDouble(own, keys.get(at));
               }
             });
     return results;
+  }
+
+  /** The same draws, for another thread. */
+  SourceNoise copy() {
+    return new SourceNoise(holdback, k, epoch);
   }
 
   /** Some phones, with noise; 0 if they are fewer than k. */

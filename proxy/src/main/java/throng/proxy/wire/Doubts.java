@@ -2,8 +2,13 @@ package throng.proxy.wire;
 
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +21,8 @@ import java.util.Optional;
  * @param senders in order of their ids
  * @param digest of all that changes a table, or 0 if there are none. Each shard's scan asks for it.
  */
-public record Doubts(@JsonValue List<Doubt> senders, long digest) {
+@JsonDeserialize(using = Doubts.Reader.class)
+public record Doubts(List<Doubt> senders, long digest) {
   private static final Comparator<Doubt> BY_SENDER = Comparator.comparingInt(Doubt::sender);
 
   public static final Doubts NONE = new Doubts(List.of());
@@ -42,9 +48,33 @@ public record Doubts(@JsonValue List<Doubt> senders, long digest) {
     }
   }
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public Doubts(List<Doubt> senders) {
     this(senders.stream().sorted(BY_SENDER).toList(), digestOf(senders));
+  }
+
+  /** As the ledger keeps them from cluster version 8. Only a scan's terms are quick to search. */
+  public Doubts packed() {
+    return new Doubts(PackedDoubts.of(senders), digest);
+  }
+
+  Doubts unpacked() {
+    return senders instanceof PackedDoubts ? new Doubts(List.copyOf(senders), digest) : this;
+  }
+
+  @JsonValue
+  Object written() {
+    return senders instanceof PackedDoubts packed ? packed.bytes : senders;
+  }
+
+  static final class Reader extends JsonDeserializer<Doubts> {
+    @Override
+    public Doubts deserialize(JsonParser in, DeserializationContext context) throws IOException {
+      if (in.hasToken(JsonToken.START_ARRAY)) {
+        return new Doubts(List.of(context.readValue(in, Doubt[].class)));
+      }
+      PackedDoubts packed = new PackedDoubts(in.getBinaryValue());
+      return new Doubts(packed, digestOf(List.copyOf(packed)));
+    }
   }
 
   public Optional<Doubt> find(int sender) {

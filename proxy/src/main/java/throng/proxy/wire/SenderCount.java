@@ -1,5 +1,6 @@
 package throng.proxy.wire;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -29,6 +30,7 @@ import java.util.stream.LongStream;
  *     CarrySteps carry} that would have kept them in. Steps beyond its length have none.
  */
 @SuppressWarnings("ArrayRecordComponent")
+@JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record SenderCount(
     int sender,
     long phones,
@@ -48,7 +50,7 @@ public record SenderCount(
     long seldom,
     long returned,
     long lateEpochs,
-    long[] absentByStep) {
+    @JsonInclude long[] absentByStep) {
   /** Under a long carry, a loss shows first among the phones that were heard so recently. */
   public static final long LATELY_MILLIS = 120_000;
 
