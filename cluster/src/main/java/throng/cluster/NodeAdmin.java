@@ -1,5 +1,6 @@
 package throng.cluster;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,9 +33,12 @@ import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.LocalPorts;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
+import throng.model.ClockSource;
+import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.DurableFiles;
+import throng.net.node.NodeStatus;
 import throng.net.tls.CertificateAuthority;
 
 /** Adds nodes to a running cluster, moves their work away, and removes them. */
@@ -42,6 +47,12 @@ public final class NodeAdmin {
   private static final Duration TIME_TO_DRAIN = Duration.ofDays(1);
 
   private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(30);
+
+  /** A replay that publishes no epoch for so long is taken to have stopped. */
+  private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(10);
+
+  private static final String AWAITS_FEED =
+      ". It holds open epochs, which only a feed can close: run the feed to its end, or use 'node remove --force'";
 
   /** In a node's folder until the command that adds it has ended. */
   private static final String UNFINISHED = "being-added";
@@ -193,6 +204,11 @@ public final class NodeAdmin {
 
   /** Moves a node's work to others, and returns when it is safe to stop. */
   public void drain(String name, Consumer<String> progress) throws IOException {
+    drain(name, false, progress);
+  }
+
+  /** With {@code force}, it does not wait for a replay that has stopped. */
+  private void drain(String name, boolean force, Consumer<String> progress) throws IOException {
     Catalog before = admin.catalog();
     Node node = find(before, name);
     if (admin.ask(node).answer() == null) {
@@ -208,6 +224,9 @@ public final class NodeAdmin {
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
     Node draining = find(catalog, name);
     Consumer<String> news = ProgressThrottle.throttled(progress);
+    boolean needsFeed = node.role() == Role.PROXY && admin.parameters().clock() == ClockSource.FEED;
+    AtomicLong newest = new AtomicLong(Epochs.NONE);
+    Stopwatch sinceNewest = Stopwatch.createStarted();
     boolean drained =
         Polling.until(
             TIME_TO_DRAIN,
@@ -216,8 +235,13 @@ public final class NodeAdmin {
                 throw new IOException(name + " stopped answering before it had drained");
               }
               Member member = admin.ask(draining);
-              news.accept(member.describe());
-              return member.state() == ClusterStatus.State.DRAINED;
+              NodeStatus answer = member.answer();
+              if (answer != null && newest.getAndSet(answer.newest()) != answer.newest()) {
+                sinceNewest.reset().start();
+              }
+              boolean stopped = needsFeed && sinceNewest.elapsed().compareTo(TIME_TO_CLOSE) > 0;
+              news.accept(member.describe() + (stopped ? AWAITS_FEED : ""));
+              return member.state() == ClusterStatus.State.DRAINED || (stopped && force);
             });
     if (!drained) {
       throw new IOException("still not drained: " + admin.ask(draining).describe());
@@ -274,7 +298,8 @@ public final class NodeAdmin {
    * finishes such a run. The caller stops it.
    *
    * @param force remove a node even while others of its role are silent, and a storage server even
-   *     while others lack what it may hold; and don't drain one that is not ready
+   *     while others lack what it may hold; don't drain one that is not ready; and don't wait for a
+   *     replay that has stopped
    */
   public void remove(String name, boolean force, Consumer<String> progress) throws IOException {
     Catalog before = admin.catalog();
@@ -330,7 +355,7 @@ public final class NodeAdmin {
       throws IOException {
     try {
       if (!force || admin.ask(node).ready()) {
-        drain(node.name(), progress);
+        drain(node.name(), force, progress);
       }
     } catch (IOException e) {
       if (admin.ask(node).ready()) {

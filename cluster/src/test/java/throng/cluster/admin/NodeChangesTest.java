@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.cluster.NodeAdmin;
 import throng.model.Catalog;
@@ -25,6 +27,28 @@ class NodeChangesTest extends StubbedCluster {
         .filteredOn(Node::voter)
         .extracting(Node::name)
         .containsExactly("proxy-1", "proxy-2", "proxy-3");
+  }
+
+  @Test
+  void aDrainThatWaitsForAStoppedReplaySaysSoAndForceEndsTheWait() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
+    run(nodes().add(cluster.folder(), newcomer(Role.PROXY)).name());
+    drains = false;
+    List<String> said = new ArrayList<>();
+
+    nodes()
+        .drain(
+            "proxy-2",
+            line -> {
+              said.add(line);
+              drains = line.contains("feed") || said.size() > 6;
+            });
+    assertThat(said.get(0)).isEqualTo("proxy-2 is draining");
+    assertThat(said).last().asString().contains("run the feed to its end", "--force");
+
+    drains = false;
+    nodes().remove("proxy-2", true, line -> {});
+    assertThat(catalog.node("proxy-2")).isEmpty();
   }
 
   @Test

@@ -51,6 +51,7 @@ abstract class StubbedCluster {
   volatile Catalog catalog;
   volatile boolean ledgerUp = true;
   volatile boolean awaitsReopen;
+  volatile boolean drains = true;
 
   /** How the names begin of the nodes that are not ready for it. */
   volatile String failedDisk = "";
@@ -208,7 +209,7 @@ abstract class StubbedCluster {
           leader,
           Epochs.NONE,
           shown.get().version(),
-          true,
+          drains,
           problems,
           List.of());
     }
