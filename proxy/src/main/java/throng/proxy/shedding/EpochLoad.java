@@ -25,6 +25,9 @@ final class EpochLoad {
   /** What it was expected to be offered, shortly before it began. */
   double forecast;
 
+  /** The phones of a leap that began amid the epoch before, and so did not all report in it. */
+  double forecastUnknown;
+
   final PhoneSample sample = new PhoneSample();
 
   /** Its phones that no earlier epoch had, shed or not. */
@@ -59,6 +62,8 @@ final class EpochLoad {
 
   /** Until its close. */
   long leftMillis = Long.MAX_VALUE;
+
+  long leftAtFirstScan;
 
   /** Once a tally is asked for, a new share would have all of them made again. */
   boolean inHand;
@@ -96,9 +101,10 @@ final class EpochLoad {
     }
   }
 
-  /** How many phones its scans add to the tables. */
+  /** How many phones its scans have added to the tables. Some of the epoch before may have gone. */
   double newPhones() {
-    return newPhones(unknownPhones, share);
+    double stayed = Math.min(phonesBefore, sample.phones() - unknownPhones);
+    return (unknownPhones * share + stayed * Math.max(0, share - shareBefore)) / Shedding.ALL;
   }
 
   /** How many they would add of so many unknown phones, at some share. */

@@ -35,17 +35,22 @@ final class Inflow {
 
   /** How many will have come by a later age, if that rate holds. */
   double by(long ageMillis) {
+    return arrivals.isEmpty()
+        ? total
+        : total + aMilli() * (double) Math.max(0, ageMillis - arrivals.getLast().ageMillis);
+  }
+
+  /** Or 0, if it can't be told. */
+  double aMilli() {
     long span =
         arrivals.isEmpty() ? 0 : arrivals.getLast().ageMillis - arrivals.getFirst().ageMillis;
     if (span < TELLING_MILLIS) {
-      return total;
+      return 0;
     }
     // One large arrival is no rate, so it counts as the next largest.
     double[] sizes = arrivals.stream().mapToDouble(Arrival::size).sorted().toArray();
     double most = sizes[sizes.length - 2];
-    double rate =
-        arrivals.stream().skip(1).mapToDouble(each -> Math.min(most, each.size)).sum()
+    return arrivals.stream().skip(1).mapToDouble(each -> Math.min(most, each.size)).sum()
             / (double) span;
-    return total + rate * (double) Math.max(0, ageMillis - arrivals.getLast().ageMillis);
   }
 }

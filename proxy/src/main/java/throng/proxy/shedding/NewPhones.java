@@ -1,9 +1,10 @@
 package throng.proxy.shedding;
 
 import com.google.common.collect.EvictingQueue;
-import java.util.Collections;
+import com.google.common.primitives.Doubles;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 
@@ -28,8 +29,7 @@ final class NewPhones {
   private final long epochMillis;
   private final long fewReports;
 
-  /** The work that each of the last epochs showed time for, in reports. */
-  private final Queue<Double> shown = EvictingQueue.create(Pace.REMEMBERED);
+  private final Queue<Shown> shown = EvictingQueue.create(Pace.REMEMBERED);
 
   /** Of the newest epoch that added many phones, for as long as it is remembered. */
   private AddingRate adding = new AddingRate();
@@ -40,11 +40,20 @@ final class NewPhones {
   private int[] counted = new int[Shards.COUNT];
   private int countedShare = Shedding.ALL;
 
+  /**
+   * What one of the last epochs showed time for.
+   *
+   * @param work in reports of known phones
+   * @param reports with as many new phones among them as it had
+   * @param shed whether it was part of an overload, and so tells more than any early scan
+   */
+  private record Shown(double work, double reports, boolean small, boolean shed) {}
+
   /** However slow its scans are, an epoch takes {@code fewReports}. */
   NewPhones(long epochMillis, long fewReports) {
     this.fewReports = fewReports;
     this.epochMillis = epochMillis;
-    shown.add(Double.POSITIVE_INFINITY);
+    shown.add(new Shown(0, 0, true, false));
   }
 
   /** Takes each shard's phones from the ledger, so that those of a dead proxy don't seem new. */
@@ -59,10 +68,11 @@ final class NewPhones {
       adding = new AddingRate();
     }
     double work = load.held() + EXTRA_REPORTS * load.newPhones();
+    double room = Pace.BUSY * epochMillis / Math.max(1, load.reserve * load.busyMillis());
+    double tallyRoom = Pace.tallyMillis(epochMillis) / Math.max(1, load.tallyMillis());
+    double reports = load.adding.workAMilli > 0 ? load.held() * Math.min(room, tallyRoom) : 0;
     shown.add(
-        load.offered < TELLING_REPORTS
-            ? Double.POSITIVE_INFINITY
-            : work * Pace.BUSY * epochMillis / Math.max(1, load.reserve * load.busyMillis()));
+        new Shown(work * room, reports, load.offered < TELLING_REPORTS, load.share < Shedding.ALL));
   }
 
   /** What each report that an epoch takes at some share costs, in reports of known phones. */
@@ -74,6 +84,7 @@ final class NewPhones {
   /** For an early scan that begins now: gives what takes its offered reports, once it ends. */
   Consumer<Double> timing(EpochLoad load, int share) {
     double from = load.busyMillis();
+    load.leftAtFirstScan = Math.max(load.leftAtFirstScan, load.leftMillis);
     return offered -> {
       load.earlyMillisAShare += (load.busyMillis() - from) / share;
       double each = workEach(load, share);
@@ -103,28 +114,39 @@ final class NewPhones {
     return adding.isTelling() && othersRate > 0;
   }
 
-  /** One slow proxy sets nobody's share, since it loses its tallies to others. */
+  /**
+   * One slow proxy sets nobody's share, since it loses its tallies to others. Nor do early scans on
+   * cold code, once an epoch has shown time for more.
+   */
   private double workIn(double millis) {
-    return millis * Math.max(adding.workAMilli, othersRate);
+    double whole = most(epoch -> epoch.shed ? epoch.work : 0) / (EARLY * epochMillis);
+    return millis * Doubles.max(adding.workAMilli, othersRate, whole);
   }
 
-  /** What an epoch's early scans have had for the phones that it keeps, and what they have left. */
-  private double allowedMillis(EpochLoad load) {
+  private double most(ToDoubleFunction<Shown> part) {
+    return shown.stream().mapToDouble(part).max().orElseThrow();
+  }
+
+  /**
+   * What an epoch's early scans have had for the phones that it keeps, and what they have left.
+   * Once a leap is over, phones come all through an epoch, so scans that wait for them lose no time.
+   */
+  private double allowedMillis(EpochLoad load, double unknown) {
     double had = load.earlyMillisAShare * Math.min(load.share, load.projectedShare);
-    return Math.min(
-        EARLY * epochMillis, Math.max(Pace.tallyMillis(epochMillis) / 2.0, had + load.leftMillis));
+    double millis = Math.max(had + load.leftMillis, unknown > 0 ? 0 : load.leftAtFirstScan);
+    return Math.min(EARLY * epochMillis, Math.max(Pace.tallyMillis(epochMillis) / 2.0, millis));
   }
 
-  /** How many reports the last early scans that added phones show time for, or 0. */
+  /** How many reports the last scans that added phones show time for, or 0. */
   long reportsInTime() {
-    return (long) (adding.reportsAMilli * EARLY * epochMillis);
+    return (long) Math.max(adding.reportsAMilli * EARLY * epochMillis, most(Shown::reports));
   }
 
   /** Whether early scans show that a leap would be late if it were taken whole. */
   boolean overruns(EpochLoad load) {
     return isTimed()
         && load.projected + EXTRA_REPORTS * load.projectedUnknown
-            > workIn(allowedMillis(load) * Pace.BUSY / EARLY);
+            > workIn(allowedMillis(load, load.projectedUnknown) * Pace.BUSY / EARLY);
   }
 
   /** How many phones would be in no table at any share, if so many times as many reported. */
@@ -137,7 +159,7 @@ final class NewPhones {
               before.sample.phonesOf(shard), (double) counted[shard] * Shedding.ALL / countedShare);
       unknown += phones > Pace.TRUST * known ? phones - known : 0;
     }
-    return unknown;
+    return Math.max(unknown, load.forecastUnknown);
   }
 
   /**
@@ -152,7 +174,7 @@ final class NewPhones {
 
   private double shareInTime(EpochLoad load, double reports, double unknown, long limit) {
     double time =
-        isTimed() ? workIn(allowedMillis(load)) : Math.max((double) limit, Collections.max(shown));
+        isTimed() ? workIn(allowedMillis(load, unknown)) : Math.max((double) limit, most(epoch -> epoch.small ? Double.POSITIVE_INFINITY : epoch.work));
     double work = reports + EXTRA_REPORTS * unknown;
     double readmitting = EXTRA_REPORTS * load.phonesBefore;
     double share = Shedding.ALL * time / Math.max(1, work);

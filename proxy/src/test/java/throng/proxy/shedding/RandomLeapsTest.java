@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
@@ -55,6 +56,11 @@ class RandomLeapsTest {
   private long now;
   private LoadShedder shedder;
   private int extra;
+  private int slowdown = 1;
+
+  /** The part of the rows for which it rests, so that its early scans do not report them. */
+  private double rested;
+
   private int usual;
   private int inHand;
   private boolean othersAdd = true;
@@ -134,11 +140,27 @@ class RandomLeapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-16: a leap's tally takes 3.2 s, where 3 are allowed",
-      withExceptions = AssertionError.class)
   void andTheSecondEpochOfATwentyfoldLeap() {
     everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(35);
+  }
+
+  /** The scans of its first two epochs are so many times slower. */
+  @ParameterizedTest
+  @CsvSource({"3, 0.3, 3", "6, 0.3, 4", "6, 0.5, 5", "3, 0.7, 5"})
+  void aStartOnColdCodeHoldsNoLaterEpochDown(int timesSlower, double load, int wholeFrom) {
+    extra = 1;
+    rested = 0.5;
+    Capacity capacity = new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 100_000, BEST * 4 / 3);
+    shedder = new LoadShedder(new Epochs(EPOCH_MILLIS), 1000, capacity, true, () -> now);
+
+    for (long time = 0; inHand <= wholeFrom + 2; time += STEP_MILLIS) {
+      slowdown = time < 2 * EPOCH_MILLIS ? timesSlower : 1;
+      step(time, (int) (load * BEST));
+    }
+
+    List<Epoch> sealed = epochs.subList(0, inHand);
+    assertThat(sealed).allMatch(each -> each.tallyMillis <= TALLY_MILLIS);
+    assertThat(sealed.subList(wholeFrom, inHand)).allMatch(each -> each.share == Shedding.ALL);
   }
 
   /** It has yet to learn from the ledger that the other proxies have these phones. */
@@ -223,7 +245,7 @@ class RandomLeapsTest {
       epoch.offeredDone += part * fresh;
       epoch.workDone += part * due;
       shedder.timingEarlyScan(
-          inHand, share, scan(undoing + part * due).thenApply(at -> part * fresh));
+          inHand, share, scan(undoing + part * due).thenApply(at -> (1 - rested) * part * fresh));
     }
   }
 
@@ -264,7 +286,7 @@ class RandomLeapsTest {
 
   private CompletableFuture<Long> scan(double work) {
     long from = core.isEmpty() ? now : core.getLast().endsAt;
-    core.add(new Scan(from + millis(work), new CompletableFuture<>()));
+    core.add(new Scan(from + slowdown * millis(work), new CompletableFuture<>()));
     return core.getLast().done;
   }
 
