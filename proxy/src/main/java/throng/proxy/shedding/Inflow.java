@@ -51,6 +51,6 @@ final class Inflow {
     double[] sizes = arrivals.stream().mapToDouble(Arrival::size).sorted().toArray();
     double most = sizes[sizes.length - 2];
     return arrivals.stream().skip(1).mapToDouble(each -> Math.min(most, each.size)).sum()
-            / (double) span;
+        / (double) span;
   }
 }

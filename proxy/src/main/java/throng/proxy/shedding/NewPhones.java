@@ -129,7 +129,8 @@ final class NewPhones {
 
   /**
    * What an epoch's early scans have had for the phones that it keeps, and what they have left.
-   * Once a leap is over, phones come all through an epoch, so scans that wait for them lose no time.
+   * Once a leap is over, phones come all through an epoch, so scans that wait for them lose no
+   * time.
    */
   private double allowedMillis(EpochLoad load, double unknown) {
     double had = load.earlyMillisAShare * Math.min(load.share, load.projectedShare);
@@ -174,7 +175,10 @@ final class NewPhones {
 
   private double shareInTime(EpochLoad load, double reports, double unknown, long limit) {
     double time =
-        isTimed() ? workIn(allowedMillis(load, unknown)) : Math.max((double) limit, most(epoch -> epoch.small ? Double.POSITIVE_INFINITY : epoch.work));
+        isTimed()
+            ? workIn(allowedMillis(load, unknown))
+            : Math.max(
+                (double) limit, most(epoch -> epoch.small ? Double.POSITIVE_INFINITY : epoch.work));
     double work = reports + EXTRA_REPORTS * unknown;
     double readmitting = EXTRA_REPORTS * load.phonesBefore;
     double share = Shedding.ALL * time / Math.max(1, work);
