@@ -198,7 +198,7 @@ final class PendingReports {
     }
   }
 
-  /** Gives the reports from one on the notes of their young phones. */
+  /** Gives the reports from one on their phones' notes. */
   private void addNotes(Journal journal, int first, long[] block) {
     for (int count; (count = journal.nextCounted(block)) > 0; ) {
       for (int i = 0; i < count; i++) {

@@ -242,17 +242,21 @@ final class PhoneRule {
   }
 
   private boolean isWatched() {
-    return dueTime() >= -WATCHED_MILLIS;
+    return dueTime(window, phone.heardTime) >= -WATCHED_MILLIS;
   }
 
-  /** Whether its sender vouches for the time at which it ran out. */
   private boolean isVouchedFor() {
-    return doubts.throughMillis(phone.sender) >= window.middleMillis() + dueTime();
+    return isVouchedFor(doubts, window, phone.sender, phone.heardTime);
+  }
+
+  /** Whether a phone's sender vouches for the time at which it ran out. */
+  static boolean isVouchedFor(Doubts doubts, ScanWindow window, int sender, int heardTime) {
+    return doubts.throughMillis(sender) >= window.middleMillis() + dueTime(window, heardTime);
   }
 
   /** When it ran out. Under a carry of less than an epoch, no report is due before the next. */
-  private int dueTime() {
-    return phone.heardTime + Math.max(-window.oldest(), window.length());
+  private static int dueTime(ScanWindow window, int heardTime) {
+    return heardTime + Math.max(-window.oldest(), window.length());
   }
 
   /** Whether its sender was hardly behind when it was judged, an epoch ago. */

@@ -101,8 +101,7 @@ final class RowRule {
     int carrySeconds = -window.oldest() / 1000;
     if (phone.stood || phone.missing) {
       phone.news |= phone.stood && window.seldom(phone.heardTime) ? PhoneNews.SELDOM : 0;
-      phone.expectedSeconds =
-          (int) (STILL_EXPECTED * (phone.expectedSeconds + carrySeconds)) - carrySeconds;
+      phone.expectedSeconds = stillExpected(phone.expectedSeconds, window);
     } else if (phone.isMarked()) {
       phone.news |= PhoneNews.WAS_MARKED;
     } else if (phone.heardTime == Integer.MIN_VALUE) {
@@ -122,6 +121,12 @@ final class RowRule {
               phone.expectedSeconds,
               EXPECTED_SILENCES * (time - phone.heardTime) / 1000 - carrySeconds);
     }
+  }
+
+  /** For how many seconds a phone is expected after an epoch in which it reports in good time. */
+  static int stillExpected(int seconds, ScanWindow window) {
+    int carrySeconds = -window.oldest() / 1000;
+    return (int) (STILL_EXPECTED * (seconds + carrySeconds)) - carrySeconds;
   }
 
   private void take(ScannedPhone phone, int stoodFrom, long[] reports, int at) {
