@@ -29,3 +29,8 @@ Times are seconds after the epoch's end, and medians over the epochs. The limit 
 
 Neither has a tail. **The nine machines waited, and shed at a limit of memory** that left two thirds of it free. So that limit comes first.
 **The one machine computed.** It took ten epochs to admit its phones, a report cost the proxies 1,203 ns, and the gateway took 0.94 cores. So there the work must shrink: new phones, the standbys' second scan, and what does not grow with the load.
+
+## On separate machines
+
+**The question, which one machine can't answer.** Do nine proxies of 8 cores and 32 GB serve 300 million rough phones whole, through the loss and the return of a site? If not, what binds first?
+One machine has under half of their cores and memory, and the simulators alone need over 40 cores.
