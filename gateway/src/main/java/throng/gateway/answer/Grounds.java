@@ -57,6 +57,9 @@ public record Grounds(
   }
 
   Grounds doubting(AreaDoubt doubt) {
+    if (doubt.share() == doubted && doubt.blurMetres() == blurMetres) {
+      return this;
+    }
     return new Grounds(
         basis, k, admitted, placed, predicted, estimator, doubt.share(), doubt.blurMetres());
   }
@@ -99,6 +102,16 @@ public record Grounds(
   }
 
   Grounds or(Grounds other) {
+    // Most epochs add nothing.
+    if (k <= other.k
+        && admitted <= other.admitted
+        && placed <= other.placed
+        && (predicted || !other.predicted)
+        && estimator >= other.estimator
+        && doubted >= other.doubted
+        && blurMetres >= other.blurMetres) {
+      return or(other.basis);
+    }
     return new Grounds(
             basis,
             Math.min(k, other.k),

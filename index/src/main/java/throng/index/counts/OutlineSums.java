@@ -1,4 +1,5 @@
 package throng.index.counts;
+import com.google.common.base.Preconditions;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,15 @@ public final class OutlineSums {
     }
   }
 
+  /** Takes over the numbers of others with as many rows, which nobody may use afterwards. */
+  void take(OutlineSums other) {
+    Preconditions.checkState(isUnused() && rows == other.rows);
+    columns = other.columns;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // It is only an index here.
   public double get(OutlineSum sum, int row) {
-    return columns == null ? 0 : column(sum)[row] / PARTS;
+    return columns == null ? 0 : columns[sum.ordinal()][row] / PARTS;
   }
 
   private long[][] columns() {

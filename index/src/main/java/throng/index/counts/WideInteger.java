@@ -9,13 +9,13 @@ import java.math.BigInteger;
  * @param low from 0 to just under 2<sup>32</sup>
  */
 public record WideInteger(long high, long low) {
-  public static final WideInteger ZERO = of(0);
+  public static final WideInteger ZERO = new WideInteger(0, 0);
 
   /** The most that one has, not counting its sign. */
   static final int BITS = Long.SIZE - 1 + Integer.SIZE;
 
   static WideInteger of(long value) {
-    return carried(0, value);
+    return value == 0 ? ZERO : carried(0, value);
   }
 
   static WideInteger of(BigInteger value) {
@@ -24,7 +24,7 @@ public record WideInteger(long high, long low) {
   }
 
   WideInteger plus(WideInteger other) {
-    return carried(high + other.high, low + other.low);
+    return (other.high | other.low) == 0 ? this : carried(high + other.high, low + other.low);
   }
 
   /** The nearest double to this many units of 2<sup>-bits</sup>. Only the addition rounds. */

@@ -67,9 +67,7 @@ public record EpochSample(Area area, int size, Map<Integer, ? extends SampledTil
         estimator.add(cut.cut(), weights);
       }
     }
-    for (int i = 0; i < length; i++) {
-      counts.addOutline(i, estimator.sums(), i);
-    }
+    counts.takeOutline(estimator.sums());
     return counts;
   }
 

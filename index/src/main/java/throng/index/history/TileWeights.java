@@ -114,11 +114,19 @@ public final class TileWeights extends SampledTile {
       return;
     }
     int start = start(column);
-    boolean small = higher[column] == 0;
+    byte[] digits = columns;
     for (int i = 0; i < positions.length; i++) {
-      int kept =
-          small ? Byte.toUnsignedInt(columns[start + positions[i]]) : kept(column, positions[i]);
-      into[from + i] = Math.max(0, kept - leftOver);
+      into[from + i] = Byte.toUnsignedInt(digits[start + positions[i]]);
+    }
+    for (int shift = Byte.SIZE; higher[column] != 0; shift += Byte.SIZE) {
+      column = higher[column];
+      start = start(column);
+      for (int i = 0; i < positions.length; i++) {
+        into[from + i] |= Byte.toUnsignedInt(digits[start + positions[i]]) << shift;
+      }
+    }
+    for (int i = from; i < from + positions.length; i++) {
+      into[i] = Math.max(0, into[i] - leftOver);
     }
   }
 
