@@ -132,6 +132,30 @@ class BandedGridTest {
   }
 
   @Test
+  void theDistrictsAroundABoxAreThoseThatItTouches() {
+    Seeds.check(
+        300,
+        random -> {
+          Grid grid = grid(bounds(random, 4));
+          Box box =
+              grid.servedTileBox(random.nextInt(grid.tiles()))
+                  .union(grid.servedTileBox(random.nextInt(grid.tiles())));
+          assertThat(grid.districtsAround(box).toArray())
+              .isEqualTo(
+                  IntStream.range(0, grid.districts())
+                      .filter(district -> touch(grid.districtBox(district), box))
+                      .toArray());
+        });
+  }
+
+  private static boolean touch(Box one, Box other) {
+    return one.west() <= other.east()
+        && other.west() <= one.east()
+        && one.south() <= other.north()
+        && other.south() <= one.north();
+  }
+
+  @Test
   void quartersShareOutEachDistrictsTiles() {
     Seeds.check(
         100,

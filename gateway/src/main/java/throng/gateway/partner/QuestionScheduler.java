@@ -82,6 +82,9 @@ public final class QuestionScheduler {
   private final BoundedWait repeats;
   private final FairQueue shapes = new FairQueue(MAX_SHAPE_BYTES, MAX_SHAPE_BYTES / 4);
 
+  /** Of all requests. While any are under way, the loop is what they wait for. */
+  private int lightItems;
+
   QuestionScheduler(Loop loop, HeapAccount heap) {
     this.heap = heap;
     wholes =
@@ -93,12 +96,14 @@ public final class QuestionScheduler {
     heavy = new BoundedWait(loop::runningMillis, new FairQueue(4, 2));
     reading =
         new BoundedWait(
-            loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, readersPerKey(loop)));
+            loop::runningMillis,
+            new FairQueue(
+                (long) GROUP * Partners.MAX_IN_FLIGHT, (long) GROUP * readersPerKey(loop)));
     List<BoundedWait> waits = List.of(wholes, spare, repeats, heavy, reading);
     loop.repeat(OVERDUE_MILLIS, () -> waits.forEach(BoundedWait::refuseOverdue));
   }
 
-  /** Each read takes two turns of the loop, so with too few a busy loop caps a key's questions. */
+  /** So many large bodies of a key are read at a time, or else one {@link #GROUP} of light ones. */
   static int readersPerKey(Loop loop) {
     return threadsPerKey(loop) / 2;
   }
@@ -119,11 +124,15 @@ public final class QuestionScheduler {
       Supplier<T> parser,
       ToLongFunction<T> bytes,
       Function<T, CompletableFuture<R>> use) {
+    // Where threads are slow to wake, a hand-over for each light body would cap a key's questions.
+    boolean light = cost <= MAX_LIGHT_COST;
+    QuestionWorker reader = light ? grouped(key) : offloaded(key);
     return reading
         .run(
             key,
+            light ? readersPerKey(loop) : GROUP,
             () ->
-                run(key, cost, Footprint.ofOther(cost), worker -> offloaded(key).compute(parser))
+                run(key, cost, Footprint.ofOther(cost), worker -> reader.compute(parser))
                     .thenCompose(read -> hold(key, bytes.applyAsLong(read), () -> use.apply(read))))
         .thenCompose(Function.identity());
   }
@@ -132,14 +141,13 @@ public final class QuestionScheduler {
   private <R> CompletableFuture<CompletableFuture<R>> hold(
       String key, long bytes, Supplier<CompletableFuture<R>> job) {
     CompletableFuture<Void> started = new CompletableFuture<>();
-    CompletableFuture<R> result =
-        shapes.run(
-            key,
-            bytes,
-            () -> {
-              started.complete(null);
-              return pinning(bytes, job);
-            });
+    Supplier<CompletableFuture<R>> starting =
+        () -> {
+          started.complete(null);
+          return job.get();
+        };
+    // What has been read takes its bytes while it waits too.
+    CompletableFuture<R> result = pinning(bytes, () -> shapes.run(key, bytes, starting));
     return started.thenApply(now -> result);
   }
 
@@ -184,16 +192,19 @@ public final class QuestionScheduler {
       double cost,
       long bytes,
       Function<QuestionWorker, CompletableFuture<T>> work) {
-    return cost <= MAX_LIGHT_COST
-        ? step(key, bytes, () -> work.apply(grouped(key)))
-        : dear.run(key, () -> run(key, cost, bytes, work));
+    if (cost > MAX_LIGHT_COST) {
+      return dear.run(key, () -> run(key, cost, bytes, work));
+    }
+    lightItems++;
+    return step(key, bytes, () -> work.apply(grouped(key)))
+        .whenComplete((value, failure) -> lightItems--);
   }
 
   <T> CompletableFuture<T> run(
       String key, double cost, long bytes, Function<QuestionWorker, CompletableFuture<T>> work) {
     QuestionWorker offloaded = offloaded(key);
     if (cost <= MAX_LIGHT_COST) {
-      boolean behind = reading.waiting(key) + repeats.waiting(key) >= GROUP;
+      boolean behind = reading.waiting(key) + repeats.waiting(key) >= GROUP || lightItems > 0;
       return step(key, bytes, () -> work.apply(behind ? grouped(key) : new Inline(offloaded)));
     }
     if (cost < MIN_HEAVY_COST) {

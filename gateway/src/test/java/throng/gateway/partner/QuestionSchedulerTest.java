@@ -40,12 +40,32 @@ class QuestionSchedulerTest {
         IntStream.range(0, 400).mapToObj(i -> read("greedy", Long.MAX_VALUE, counted)).toList();
     world.runFor(10_000);
 
-    assertThat(parsed).hasValue(1 + QuestionScheduler.readersPerKey(loop));
+    assertThat(parsed).hasValue(1 + QuestionScheduler.GROUP);
     assertThat(world.await(read("modest", 1000, CompletableFuture.completedFuture("few"))))
         .isEqualTo("few");
 
     counted.complete("many");
     assertThat(large).map(world::await).containsOnly("many");
+  }
+
+  @Test
+  void largeBodiesAreReadOnlyAFewAhead() {
+    for (int i = 0; i < 20; i++) {
+      scheduler.read(
+          "key", 100, parsed::incrementAndGet, shape -> Long.MAX_VALUE, shape -> counted);
+    }
+    world.runFor(10_000);
+
+    assertThat(parsed).hasValue(1 + QuestionScheduler.readersPerKey(loop));
+  }
+
+  @Test
+  void aLightQuestionLeavesTheLoopToABoardThatIsUnderWay() {
+    scheduler.runItem("board", new FairQueue(1, 1), 1, 0, worker -> counted);
+    assertThat(light("key")).isNotDone();
+
+    counted.complete("many");
+    assertThat(light("key")).isDone();
   }
 
   @Test
@@ -87,7 +107,7 @@ class QuestionSchedulerTest {
   void aLightQuestionLeavesTheLoopOnlyWhileItsKeyHasABacklog() {
     assertThat(light("key")).isDone();
 
-    for (int i = 0; i < QuestionScheduler.readersPerKey(loop) + QuestionScheduler.GROUP; i++) {
+    for (int i = 0; i < 2 * QuestionScheduler.GROUP; i++) {
       read("key", 0, counted);
     }
     CompletableFuture<Integer> behind = light("key");

@@ -86,14 +86,8 @@ public final class AreaCover {
   private Int2DoubleMap measureDistricts() {
     Int2DoubleMap shares = new Int2DoubleOpenHashMap();
     shares.put(Grid.NOWHERE, measure(grid.extent()));
-    Rectangle around = area.shape().envelope();
-    for (int row = grid.tileRowAt(around.south()); row <= grid.tileRowAt(around.north()); row++) {
-      // A row's districts are numbered in order.
-      int last = grid.district(grid.tileInRow(row, around.east()));
-      for (int at = grid.district(grid.tileInRow(row, around.west())); at <= last; at++) {
-        shares.computeIfAbsent(at, (int district) -> measure(grid.districtBox(district)));
-      }
-    }
+    grid.districtsAround(area.shape().envelope().outerBox())
+        .forEach(district -> shares.put(district, measure(grid.districtBox(district))));
     return shares;
   }
 

@@ -1,6 +1,6 @@
 package throng.index.counts;
-import com.google.common.base.Preconditions;
 
+import com.google.common.base.Preconditions;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -56,6 +56,8 @@ public record Strays(
     double unstated = everywhere;
     Rectangle area = shape.envelope();
     int tile = grid.nearestTile(area.west(), area.south());
+    double perMetreEast = grid.unitsPerMetreEast(tile);
+    double perMetreNorth = grid.unitsPerMetreNorth(tile);
     double side = TILES_ACROSS * (grid.minCell() << grid.topLevel());
     double most = 0;
     double phones = 0;
@@ -65,8 +67,8 @@ public record Strays(
       Square square = listed.getValue();
       Box box = grid.patchBox(listed.getKey());
       double worst = worstBlur(square, holdback);
-      double east = PositionDoubt.REACH * square.blurMetres() * grid.unitsPerMetreEast(tile);
-      double north = PositionDoubt.REACH * square.blurMetres() * grid.unitsPerMetreNorth(tile);
+      double east = PositionDoubt.REACH * square.blurMetres() * perMetreEast;
+      double north = PositionDoubt.REACH * square.blurMetres() * perMetreNorth;
       double inReach =
           overlap(box.west(), box.east(), area.west() - east, area.east() + east)
               * overlap(box.south(), box.north(), area.south() - north, area.north() + north);
@@ -80,8 +82,8 @@ public record Strays(
     // Any square within reach may have as many more as the holdback can hide.
     double reach = 2 * PositionDoubt.REACH * blur / Math.max(1, phones);
     double squaresInReach =
-        (1 + ((area.east() - area.west()) / grid.unitsPerMetreEast(tile) + reach) / side)
-            * (1 + ((area.north() - area.south()) / grid.unitsPerMetreNorth(tile) + reach) / side);
+        (1 + ((area.east() - area.west()) / perMetreEast + reach) / side)
+            * (1 + ((area.north() - area.south()) / perMetreNorth + reach) / side);
     double hidden = squaresInReach * (holdback.most() + totals.rules().k());
     return new Strays(
         most + Doubles.constrainToRange(unstated, 0, UNSTATED_SQUARES * most),
