@@ -2,6 +2,7 @@ package throng.bench.phones;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -18,7 +19,15 @@ public final class PhoneDriverMain {
   static final String JOINED = "joined";
 
   /** The epochs from {@code first} to just before {@code end}, live or as fast as possible. */
-  record Orders(SimulationSpec story, long first, long end, boolean live) {}
+  record Orders(SimulationSpec story, long first, long end, boolean live) {
+    /** A city is written as users type it, which need not be its constant's name. */
+    static Orders read(String line) throws IOException {
+      return Json.MAPPER
+          .readerFor(Orders.class)
+          .with(DeserializationFeature.READ_ENUMS_USING_TO_STRING)
+          .readValue(line);
+    }
+  }
 
   private PhoneDriverMain() {}
 
@@ -42,7 +51,7 @@ public final class PhoneDriverMain {
     PhoneSlice slice = Json.MAPPER.readValue(parent.readLine(), PhoneSlice.class);
     try (PhoneDriver driver = new PhoneDriver(folder, source, slice, PhoneDriverMain::tell)) {
       System.out.println(JOINED);
-      Orders orders = Json.MAPPER.readValue(parent.readLine(), Orders.class);
+      Orders orders = Orders.read(parent.readLine());
       driver.start(orders.story(), orders.first());
       for (long epoch = orders.first(); epoch < orders.end(); epoch++) {
         if (orders.live()) {
