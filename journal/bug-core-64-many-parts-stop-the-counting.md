@@ -40,7 +40,7 @@ Each part that has rows is a sender, which every scan sums, the sealer judges, a
 | Change | Why |
 |---|---|
 | From version 8, a source's senders are `PackedSenders`: varints, each a step from the sender before | An entry of 32,768 busy parts has 3.3 MB, or 100 bytes a part. |
-| From version 8, a decision's doubts are `PackedDoubts`, in memory too | In an outage every part is doubted, and 128 decisions are kept. A doubt takes under 8 bytes, so an entry has about 51 a part when all is well. As objects they would have taken over 1 GB, by arithmetic. |
+| From version 8, a decision's doubts are `PackedDoubts`, in memory too | In an outage every part is doubted, and 128 decisions are kept. A doubt takes under 8 bytes, and the longest entry of a healthy run fell to 51 a part. As objects they would have taken over 1 GB, by arithmetic. |
 | Sources are judged side by side, each with its own copy of the noise | Judging was a quarter of all work but compiling and collecting, and two thirds of it was in the sources' own judges. |
 | A run's accounts of the epoch are listed once | They were listed again for each of its parts, if its word was late. |
 | A memory's doubts are worked out once | Each guess at a scan's terms listed and sorted them, on the loop. |
@@ -52,6 +52,7 @@ The last four were not timed apart. `FeedMessagesTest.theMostSourcesOfTheMostBus
 The longest entry had 13 MB, and 24 MB after all but one feed stopped. An epoch took 23 to 38 s of CPU for all nodes and feeds together, with compiling and collecting, on a crowded host.
 
 **Open: it has not been shown to be on time.** One run of the script with 256 sources, after only the first change, had proxies of 1.4 GB and about four cores in all. No node exited, but it shed, and was over a minute late.
+With all changes and 64 sources, the proxies got two cores in all, on a host with three times as much work as cores. All 320,000 phones were counted, and epochs were up to 41 s late. No quiet machine was tried.
 When all sources stop together, `Shortfall.addMissing` goes through every source's senders for each source, which took 16 s of CPU in two epochs.
 
 | Option | Why not |

@@ -7,6 +7,6 @@ With the input ended it returned in 7 s. On real processes it showed again, and 
 
 **Fix.** Once a replay has published nothing for 10 s, the command says what it waits for, and what to do. With `--force` it goes on, as it does for a proxy that is dead: the open epochs' other holders have their reports.
 
-**Test.** `NodeChangesTest.aDrainThatWaitsForAStoppedReplaySaysSoAndForceEndsTheWait`.
+**Test.** `NodeChangesTest.aDrainThatWaitsForAStoppedReplaySaysSoAndForceEndsTheWait`. On real processes, the same removal then ended within 35 s.
 
 **Left.** `status` still says only "draining".
