@@ -65,6 +65,25 @@ class SlowTableCopiesTest {
     assertAllCarried();
   }
 
+  /** The leader waits for the heir's tables, and the proxies that could stand in can't hear it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void norDoesAStandInSealWhileTheyAreInOneSite(int lost) {
+    SimMachine<?> proxy = afterTheLeader(lost);
+    String deaf = afterTheLeader(4).name();
+    replaceAStarvedHolderByAStarvedHeir();
+    cluster.proxies.forEach(each -> takesMillisATable(each, 6000));
+    runTo(3, 9500);
+    world.cut(deaf, heir.name());
+    world.cut(heir.name(), deaf);
+    world.runUntil(() -> cluster.archive.hasBlocksOf(first + 3), 90_000);
+    cluster.proxies.forEach(each -> takesMillisATable(each, 0));
+    proxy.crash();
+    world.heal();
+
+    assertAllCarried();
+  }
+
   @Test
   void aCopyOutlastsItsSourcesShortStalls() {
     runTo(2, 3000);

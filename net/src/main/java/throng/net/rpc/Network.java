@@ -1,6 +1,7 @@
 package throng.net.rpc;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import throng.model.Node;
 
 /**
@@ -14,4 +15,7 @@ public interface Network {
    * returns. A call to the caller's own node is handed over without a socket or a copy.
    */
   <Q, R> CompletableFuture<R> call(Node to, RpcMethod<Q, R> method, Q request, long timeoutMillis);
+
+  /** Tells of each node whose open link ends, as when its process dies. That is only a hint. */
+  default void onLinkClosed(Consumer<Node> listener) {}
 }

@@ -46,6 +46,7 @@ public final class NetworkClient implements Network {
   private final SslContext tls;
   private final NameResolver names;
   private final Map<Address, PeerChannel> peers = new HashMap<>();
+  private final List<Consumer<Node>> closeListeners = new ArrayList<>();
 
   /** For unsent calls, so that a few stalled nodes can't take all of direct memory. */
   private final MemoryBudget unsent;
@@ -253,6 +254,15 @@ public final class NetworkClient implements Network {
                     Frames.maxPending(credentials.role(), to.role()),
                     (method.control() ? unsentControl : unsent).open(to.name())))
         .call(method, frame, result, timeout);
+  }
+
+  @Override
+  public void onLinkClosed(Consumer<Node> listener) {
+    closeListeners.add(listener);
+  }
+
+  void linkClosed(Node node) {
+    closeListeners.forEach(listener -> loop.execute(() -> listener.accept(node)));
   }
 
   private <Q, R> void callSelf(

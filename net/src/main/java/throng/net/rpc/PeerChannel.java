@@ -162,6 +162,7 @@ final class PeerChannel {
     if (ended == link) {
       link = null;
       failAll(reason);
+      client.linkClosed(node);
     } else if (attempts.remove(ended)) {
       attemptFailed(reason);
     }

@@ -22,6 +22,9 @@ import throng.proxy.wire.JournalProtocol.PageRequest;
 
 /** Fetches a resting standby's {@link Journal}s, one page at a time from each tallier. */
 final class JournalFetcher {
+  /** Calls queue for so long behind a collection of garbage, on a link that has room. */
+  private static final long MOMENT_MILLIS = 1000;
+
   private final Loop loop;
   private final PeerClient peers;
   private final BufferPool pool;
@@ -29,6 +32,9 @@ final class JournalFetcher {
 
   /** By tallier, the end of the last fetch that was asked for. */
   private final Map<String, CompletableFuture<?>> lastFetches = new HashMap<>();
+
+  /** By tallier, since when every fetch has found calls queueing on its link. */
+  private final Map<String, Long> backedUpSince = new HashMap<>();
 
   /** By shard. */
   private final Multimap<Integer, CompletableFuture<Optional<Journal>>> awaited =
@@ -90,10 +96,19 @@ final class JournalFetcher {
       Journal journal,
       CompletableFuture<Optional<Journal>> result) {
     // Parcels need the link more, and a scan can take a journal's place.
-    if (result.isDone() || peers.links().isBackedUp(tallier)) {
-      result.complete(Optional.empty());
+    if (result.isDone()) {
       return;
     }
+    if (peers.links().isBackedUp(tallier)) {
+      long since = backedUpSince.computeIfAbsent(tallier, unused -> loop.runningMillis());
+      if (loop.runningMillis() - since < MOMENT_MILLIS) {
+        loop.schedule(Loop.TURN_MILLIS, () -> ask(tallier, epoch, table, journal, result));
+      } else {
+        result.complete(Optional.empty());
+      }
+      return;
+    }
+    backedUpSince.remove(tallier);
     loop.when(
         peers.call(tallier, JournalProtocol.FETCH, new PageRequest(epoch, table, journal.size())),
         page -> {

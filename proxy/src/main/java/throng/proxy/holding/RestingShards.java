@@ -48,7 +48,9 @@ final class RestingShards {
   /** So few longs or rows cost next to nothing. */
   private static final int FEW = 512;
 
-  /** After a takeover or a missed journal, a tallier's shards are scanned for so many epochs. */
+  /**
+   * After a takeover, or journals missed twice, a tallier's shards are scanned for so many epochs.
+   */
   private static final int DOUBTED_EPOCHS = 6;
 
   private static final long UNFIT = Integer.MAX_VALUE;
@@ -73,6 +75,9 @@ final class RestingShards {
 
   /** By tallier, the last of those epochs. */
   private final Map<String, Long> doubted = new HashMap<>();
+
+  /** By tallier, the last epoch of which a journal was missed. */
+  private final Map<String, Long> missed = new HashMap<>();
 
   /** The tallier of each shard that rests. */
   private Map<Integer, String> resting = new TreeMap<>();
@@ -154,7 +159,12 @@ final class RestingShards {
         }
       }
     }
-    LOG.debug("rests for {} of room for {}; doubts {}", taken, room, doubted.keySet());
+    LOG.debug(
+        "rests for {} of room for {}; doubts {}; {} shards have long journals",
+        taken,
+        room,
+        doubted.keySet(),
+        LongStream.of(sizes).filter(size -> size == UNFIT).count());
     talliers.forEach(tallier -> tell(tallier, last.epoch()));
   }
 
@@ -271,9 +281,18 @@ final class RestingShards {
             (found, never) -> {
               outcomes.labelValues(found.isPresent() ? "followed" : "missed").inc();
               if (found.isEmpty()) {
-                doubted.put(tallier, decision.epoch() + DOUBTED_EPOCHS);
-                resting.values().removeAll(Set.of(tallier));
+                LOG.debug("missed {}'s journal of shard {}", tallier, shard);
+                noteMissed(tallier, decision.epoch());
               }
             });
+  }
+
+  /** One epoch's journals may be missed for a pause, and six epochs of scans cost far more. */
+  private void noteMissed(String tallier, long epoch) {
+    Long before = missed.put(tallier, epoch);
+    if (before != null && before < epoch && epoch - before <= DOUBTED_EPOCHS) {
+      doubted.put(tallier, epoch + DOUBTED_EPOCHS);
+      resting.values().removeAll(Set.of(tallier));
+    }
   }
 }
