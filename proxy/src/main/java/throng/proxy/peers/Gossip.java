@@ -71,6 +71,14 @@ public final class Gossip {
               return own(heartbeat.proxy());
             });
     context.router().answer(ProxyProtocol.PROBE, nothing -> nothing);
+    context.network().onLinkClosed(this::suspect);
+  }
+
+  /** A heartbeat to a process that has died fails at once, so its takeover waits for no tick. */
+  private void suspect(Node node) {
+    peers.others().stream()
+        .filter(peer -> peer.name().equals(node.name()) && peers.up(peer))
+        .forEach(this::heartbeat);
   }
 
   /** Sends every peer a heartbeat at once. */

@@ -112,12 +112,18 @@ final class EpochChoice {
     return !needsSilent()
         && survey.reach(Set.of()) == 1
         && scanned().filter(TallyPlan::losesTable).isEmpty()
-        && !awaitsSecondTable();
+        && !awaitsSecondTable()
+        // A new standby that only this proxy can't hear has not failed, and may be at its tables.
+        && !(mayAwaitSecondTable() && peers.othersReachMore());
+  }
+
+  private boolean mayAwaitSecondTable() {
+    return scanned().filter(TallyPlan::mayAwaitSecondTable).isPresent();
   }
 
   /** Whether the inventories that are yet to come can't change that. */
   boolean isSettled() {
-    return losesNothing() && scanned().filter(TallyPlan::mayAwaitSecondTable).isEmpty();
+    return losesNothing() && !mayAwaitSecondTable();
   }
 
   /** The proxies that may lack reports for which they, or their peers, gave a receipt. */

@@ -71,6 +71,7 @@ class TallyPlanTest {
             false,
             0,
             false,
+            false,
             Map.of(),
             new SourceNews(List.of(), List.of()));
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);
