@@ -41,4 +41,4 @@ The wait stays, since P1 rests on it. It no longer depends on the starved proxie
 - Three proxies have no third to ask, and nobody is asked while two sites are 30 s behind.
 - These are all beyond the fault budget, as are two things that the test showed on the way:
   - With a link of 3 kB/s between two proxies, and a third dead, a tally can wait 20 s for its parcels. That is [core-1's cost](bug-core-1-a-thin-link-stops-counting.md#costs).
-  - A stand-in that can't hear the rebuilding standby seals without waiting, as core-51 chose. Before the hedge, a death just after that lost one shard's phones. The hedge makes that time shorter.
+  - A stand-in that could not hear the rebuilding standby sealed without waiting. That is [core-85](bug-core-85-sealing-with-one-holder.md).

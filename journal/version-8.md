@@ -20,5 +20,5 @@ No envelope changes its version. Nothing here is written or sent before `upgrade
 - A count may end with how long its caller waits.
 - Storage servers read sheets from each other, at any version. A server of 0.7.0 refuses that, and the next is asked.
 - Call 68, the digests of segments, [is gone](bug-core-71-repair-copies-unchecked.md).
-- Between proxies: `version` in a scan's terms; a row's word for a shared point; flows' trails in a table's image, and sightings in the journal of visits; `blind` in a day's legs; call 161, `peers-opt-outs`.
+- Between proxies: `warming` in an inventory, at any version; `version` in a scan's terms; a row's word for a shared point; flows' trails in a table's image, and sightings in the journal of visits; `blind` in a day's legs; call 161, `peers-opt-outs`.
 - From feeds: call 108, `submit-screened`; `optOuts` in a heartbeat, at any version; `pages` in a feed's progress.

@@ -50,7 +50,7 @@ final class TableFetcher {
   private static final int MOST_AT_ONCE = 8;
 
   /** Of the others, while the proxy is idle. Each takes a megabyte of its links at a time. */
-  private static final int MOST_UNAWAITED = 3;
+  private static final int MOST_UNAWAITED = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(TableFetcher.class);
 
