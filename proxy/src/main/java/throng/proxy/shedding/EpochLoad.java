@@ -60,6 +60,11 @@ final class EpochLoad {
   /** The time of each of its early scans, over that one's share. */
   double earlyMillisAShare;
 
+  /** The offered reports that they have done, and the share of the last. */
+  double scanned;
+
+  int scannedShare = Shedding.ALL;
+
   /** Until its close. */
   long leftMillis = Long.MAX_VALUE;
 
@@ -140,11 +145,12 @@ final class EpochLoad {
    * before}, given newest first.
    */
   Pace.Work work(Iterable<EpochLoad> before) {
-    if (adding.workAMilli > 0) {
-      // Its time went on phones that it added or took out, which the adding rate accounts for.
+    if (adding.workAMilli > 0 && (leapt || share == Shedding.ALL)) {
+      // Its time went on a leap's phones, which the adding rate accounts for.
       return new Pace.Work(0, 0, 0, share < Shedding.ALL, behind);
     }
-    double reports = offered * share;
+    double added = adding.workAMilli > 0 ? newPhones() * Shedding.ALL : 0;
+    double reports = offered * share + NewPhones.LEAST_EXTRA_REPORTS * added;
     double most = offered;
     int kept = share;
     for (EpochLoad earlier : before) {

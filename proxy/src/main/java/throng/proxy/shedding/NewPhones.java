@@ -14,8 +14,14 @@ import throng.client.wire.Shedding;
  * journal/bug-core-16-four-failures-not-shown-again.md}.
  */
 final class NewPhones {
-  /** Adding a phone to a large table takes as long as so many more reports. */
-  private static final int EXTRA_REPORTS = 6;
+  /** Adding a phone to a large table, in fresh memory, takes as long as so many more reports. */
+  private static final int EXTRA_REPORTS = 2;
+
+  /** In memory that has been used before, it is only so many. */
+  static final double LEAST_EXTRA_REPORTS = 0.5;
+
+  /** Taking a phone out again takes as long as so many. */
+  private static final double SHED_REPORTS = 1.2;
 
   /** A smaller epoch is mostly overhead, so its time says little of a large one's. */
   private static final int TELLING_REPORTS = 1_000_000;
@@ -24,7 +30,7 @@ final class NewPhones {
   private static final double EARLY = 0.6;
 
   /** A pass with less work for each report says too little of what a new phone costs. */
-  private static final double TELLING_WORK = 2;
+  private static final double TELLING_WORK = 1 + EXTRA_REPORTS / 6.0;
 
   private final long epochMillis;
   private final long fewReports;
@@ -44,16 +50,15 @@ final class NewPhones {
    * What one of the last epochs showed time for.
    *
    * @param work in reports of known phones
-   * @param reports with as many new phones among them as it had
    * @param shed whether it was part of an overload, and so tells more than any early scan
    */
-  private record Shown(double work, double reports, boolean small, boolean shed) {}
+  private record Shown(double work, boolean small, boolean shed) {}
 
   /** However slow its scans are, an epoch takes {@code fewReports}. */
   NewPhones(long epochMillis, long fewReports) {
     this.fewReports = fewReports;
     this.epochMillis = epochMillis;
-    shown.add(new Shown(0, 0, true, false));
+    shown.add(new Shown(0, true, false));
   }
 
   /** Takes each shard's phones from the ledger, so that those of a dead proxy don't seem new. */
@@ -69,10 +74,7 @@ final class NewPhones {
     }
     double work = load.held() + EXTRA_REPORTS * load.newPhones();
     double room = Pace.BUSY * epochMillis / Math.max(1, load.reserve * load.busyMillis());
-    double tallyRoom = Pace.tallyMillis(epochMillis) / Math.max(1, load.tallyMillis());
-    double reports = load.adding.workAMilli > 0 ? load.held() * Math.min(room, tallyRoom) : 0;
-    shown.add(
-        new Shown(work * room, reports, load.offered < TELLING_REPORTS, load.share < Shedding.ALL));
+    shown.add(new Shown(work * room, load.offered < TELLING_REPORTS, load.share < Shedding.ALL));
   }
 
   /** What each report that an epoch takes at some share costs, in reports of known phones. */
@@ -86,6 +88,8 @@ final class NewPhones {
     double from = load.busyMillis();
     load.leftAtFirstScan = Math.max(load.leftAtFirstScan, load.leftMillis);
     return offered -> {
+      load.scanned = (share > load.scannedShare ? 0 : load.scanned) + offered;
+      load.scannedShare = share;
       load.earlyMillisAShare += (load.busyMillis() - from) / share;
       double each = workEach(load, share);
       if (each >= TELLING_WORK) {
@@ -138,9 +142,9 @@ final class NewPhones {
     return Math.min(EARLY * epochMillis, Math.max(Pace.tallyMillis(epochMillis) / 2.0, millis));
   }
 
-  /** How many reports the last scans that added phones show time for, or 0. */
+  /** How many reports the last early scans that added phones show time for, or 0. */
   long reportsInTime() {
-    return (long) Math.max(adding.reportsAMilli * EARLY * epochMillis, most(Shown::reports));
+    return (long) (adding.reportsAMilli * EARLY * epochMillis);
   }
 
   /** Whether early scans show that a leap would be late if it were taken whole. */
@@ -168,9 +172,16 @@ final class NewPhones {
    * early scans tell otherwise, there is time for {@code limit} reports.
    */
   double share(EpochLoad load, double reports, double unknown, long limit) {
-    return Math.max(
+    return Doubles.max(
         Shedding.ALL * (fewReports / Math.max(1, reports)),
+        isTooLateToShed(load) ? load.scannedShare : 0,
         shareInTime(load, reports, unknown, limit));
+  }
+
+  /** Whether taking phones out may take early scans longer than going on with them. */
+  private static boolean isTooLateToShed(EpochLoad load) {
+    return SHED_REPORTS * load.scanned
+        > (1 + LEAST_EXTRA_REPORTS) * (load.projected - load.scanned);
   }
 
   private double shareInTime(EpochLoad load, double reports, double unknown, long limit) {

@@ -121,6 +121,8 @@ final class Pace {
       if (overran(work)) {
         believed.removeIf(earlier -> reportsInTime(earlier) >= work.reports);
         trusted = 0;
+      } else if (work.shed && !isSmall(work)) {
+        trusted = room(work) > 1 && !work.inBacklog() ? (long) (trust * proved) : 0;
       } else if (room(work) > 1 && !work.inBacklog()) {
         trusted =
             Longs.max(trusted, (long) (trust * proved), tellsLittle(work) ? unprovedReports : 0);
@@ -134,7 +136,11 @@ final class Pace {
 
   /** A quick and small epoch is mostly overhead, so it understates the pace. */
   private boolean tellsLittle(Work work) {
-    return !work.shed && room(work) > 2 && work.reports / TELLING_TIMES_FEW < fewReports;
+    return !work.shed && room(work) > 2 && isSmall(work);
+  }
+
+  private boolean isSmall(Work work) {
+    return work.reports / TELLING_TIMES_FEW < fewReports;
   }
 
   /** Short scans have the cores to themselves, but long ones share them with the intake. */

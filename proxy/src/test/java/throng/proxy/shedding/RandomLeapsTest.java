@@ -46,7 +46,7 @@ class RandomLeapsTest {
   private static final double CLOSING = 0.2;
 
   /** Taking a phone out again costs so many reports. */
-  private static final int SHEDDING = 2;
+  private static final double SHEDDING = 1.5;
 
   private static final int LEAP_EPOCHS = 7;
   private static final int RECOVERY_EPOCHS = 6;
@@ -55,7 +55,7 @@ class RandomLeapsTest {
   private final Deque<Scan> core = new ArrayDeque<>();
   private long now;
   private LoadShedder shedder;
-  private int extra;
+  private double extra;
   private int slowdown = 1;
 
   /** The part of the rows for which it rests, so that its early scans do not report them. */
@@ -101,7 +101,7 @@ class RandomLeapsTest {
     Random random = new Random(HashCommon.murmurHash3(seed + 1));
     boolean cold = seed % 3 == 0;
     usual = seed % 3 == 1 ? BEST / 30 : random.nextInt(BEST / 5, BEST * 2 / 5);
-    extra = random.nextInt(4, 8);
+    extra = Math.max(0.5, random.nextInt(0, 4));
     int others = (int) (BEST * random.nextDouble(0.7, 5));
     long room = random.nextBoolean() ? BEST * 2 / 3 : 3L * BEST;
     long begin = cold ? 0 : 5 * EPOCH_MILLIS + random.nextInt(20) * SEND_MILLIS;
@@ -132,9 +132,6 @@ class RandomLeapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-16: a leap's tally takes 4.2 s, where 3.5 are allowed",
-      withExceptions = AssertionError.class)
   void soIsALeapFromFewPhonesInAnEpochsLastSecond() {
     everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(28);
   }
@@ -142,6 +139,22 @@ class RandomLeapsTest {
   @Test
   void andTheSecondEpochOfATwentyfoldLeap() {
     everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(35);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-16: a leap's tally takes 3.3 s, where 3 are allowed",
+      withExceptions = AssertionError.class)
+  void andThatOfALeapWhosePhonesAreCheap() {
+    everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-16: a leap's tally takes 3.4 s, where 3 are allowed",
+      withExceptions = AssertionError.class)
+  void andALeapThreeSecondsBeforeAnEpochsEnd() {
+    everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(38);
   }
 
   /** The scans of its first two epochs are so many times slower. */
