@@ -24,29 +24,25 @@ final class BatchSettler {
   private final Standing.Totals totals;
   private final PlaceSteps places;
   private final TableAge age;
-  private final BitSet rewritten;
 
   /** The slots of the phones that were forgotten when they were settled, once or more. */
   private final BitSet forgotten = new BitSet(0);
 
   private boolean closed;
 
-  /** It marks as {@code rewritten} each slot whose entry has done more than age. */
   BatchSettler(
       PhoneEntries entries,
       UndoLog log,
       CountChanges changes,
       Standing.Totals totals,
       PlaceSteps places,
-      TableAge age,
-      BitSet rewritten) {
+      TableAge age) {
     this.entries = entries;
     this.log = log;
     this.changes = changes;
     this.totals = totals;
     this.places = places;
     this.age = age;
-    this.rewritten = rewritten;
   }
 
   /** Of phones that have one row each, and are as the last table has them. */
@@ -54,7 +50,6 @@ final class BatchSettler {
     log.detail(batch);
     batch.noteCounted();
     settle(batch, rule);
-    markRewritten(batch);
   }
 
   /** The same with no rows. */
@@ -66,8 +61,8 @@ final class BatchSettler {
     System.arraycopy(batch.entries, 0, old, 0, batch.size * WORDS);
     settle(batch, rule);
     for (int i = 0; i < batch.size; i++) {
-      if ((batch.news[i] & PUT_OFF) != 0 || !hasOnlyAged(old, batch.entries, i * WORDS)) {
-        rewritten.set(batch.slots[i]);
+      if ((batch.news[i] & PUT_OFF) == 0 && hasOnlyAged(old, batch.entries, i * WORDS)) {
+        log.setNews(batch.numbers[i], batch.news[i] | UndoLog.ONLY_AGED);
       }
     }
   }
@@ -94,13 +89,16 @@ final class BatchSettler {
     for (int i = 0; i < batch.size; i++) {
       int number = batch.numbers[i];
       changes.addNews(
-          log.news(number) & ~PUT_OFF, log.sender(number), batch.entries, i * WORDS, -1);
+          log.news(number) & ~(PUT_OFF | UndoLog.ONLY_AGED),
+          log.sender(number),
+          batch.entries,
+          i * WORDS,
+          -1);
       log.setQueued(number, false);
       log.restore(number, batch.entries, i * WORDS);
       entries.writeWatch(batch.slots[i], batch.entries, i * WORDS);
     }
     settle(batch, rule);
-    markRewritten(batch);
   }
 
   /** Of phones whose reports were plain. */
@@ -114,7 +112,6 @@ final class BatchSettler {
       entries.alarms().set(batch.slots[i], age.nextTick() + batch.sleeps[i]);
       log.setNews(batch.numbers[i], batch.news[i]);
     }
-    markRewritten(batch);
     batch.size = 0;
   }
 
@@ -159,9 +156,9 @@ final class BatchSettler {
     for (int i = 0; i < batch.size; i++) {
       totals.change(batch.oldStandings[i], batch.entries[i * WORDS + STANDING]);
       write(batch, i);
+      log.setNews(batch.numbers[i], batch.news[i]);
       if (!closed) {
         entries.setNumber(batch.slots[i], batch.numbers[i]);
-        log.setNews(batch.numbers[i], batch.news[i]);
       }
     }
   }
@@ -174,12 +171,6 @@ final class BatchSettler {
     } else {
       batch.sleeps[i] = Math.min(batch.sleeps[i], sleep);
       entries.writeWatch(batch.slots[i], batch.entries, i * WORDS);
-    }
-  }
-
-  private void markRewritten(PhoneBatch batch) {
-    for (int i = 0; i < batch.size; i++) {
-      rewritten.set(batch.slots[i]);
     }
   }
 

@@ -22,7 +22,6 @@ import throng.cloak.Doubt;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.proxy.places.WatchedPhone;
-import throng.proxy.wire.Doubts;
 import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SenderCount;
 
@@ -38,9 +37,6 @@ final class PhoneRule {
    */
   static final int WATCHED_MILLIS = 30_000;
 
-  /** A healthy sender may always be so far behind. Places still bridge its phones' silences. */
-  static final int LAG_MILLIS = 10_000;
-
   private static final long STANDS = Standing.REMEMBERED | Standing.STANDS;
 
   private static final long FOLLOWED = Standing.IN_CELL | Standing.UNPLACED | Standing.MISSING;
@@ -53,7 +49,7 @@ final class PhoneRule {
   private final Motions motions;
   private final ScanWindow window;
   private final RowRule rowRule;
-  private final Doubts doubts;
+  private final Vouching vouching;
   private final boolean keepsShed;
   private final boolean crowded;
   private final int shedSigns;
@@ -68,6 +64,10 @@ final class PhoneRule {
   private int signs;
   private long seenAt;
 
+  // Where the last fix of one that has run out put it.
+  private long lastSeenAt;
+  private long lastCell;
+
   PhoneRule(ScanContext context, TableAge tableAge, Eviction eviction) {
     this.tableAge = tableAge;
     this.eviction = eviction;
@@ -75,7 +75,7 @@ final class PhoneRule {
     positions = context.positions();
     motions = context.geography().motions();
     window = context.window();
-    doubts = context.terms().doubts();
+    vouching = new Vouching(context);
     rowRule = new RowRule(window, positions, context.geography().flows().sweepsIn(context.slot()));
     keepsShed = context.terms().keepsShed();
     shedSigns = context.unwatchesShed() ? PhoneBatch.UNWATCHED : PhoneBatch.SHED;
@@ -242,27 +242,11 @@ final class PhoneRule {
   }
 
   private boolean isWatched() {
-    return dueTime(window, phone.heardTime) >= -WATCHED_MILLIS;
+    return window.dueTime(phone.heardTime) >= -WATCHED_MILLIS;
   }
 
   private boolean isVouchedFor() {
-    return isVouchedFor(doubts, window, phone.sender, phone.heardTime);
-  }
-
-  /** Whether a phone's sender vouches for the time at which it ran out. */
-  static boolean isVouchedFor(Doubts doubts, ScanWindow window, int sender, int heardTime) {
-    return doubts.throughMillis(sender) >= window.middleMillis() + dueTime(window, heardTime);
-  }
-
-  /** When it ran out. Under a carry of less than an epoch, no report is due before the next. */
-  private static int dueTime(ScanWindow window, int heardTime) {
-    return heardTime + Math.max(-window.oldest(), window.length());
-  }
-
-  /** Whether its sender was hardly behind when it was judged, an epoch ago. */
-  private boolean merelyLags() {
-    return doubts.throughMillis(phone.sender)
-        >= window.middleMillis() - window.length() - LAG_MILLIS;
+    return vouching.covers(phone.sender, phone.heardTime);
   }
 
   /**
@@ -277,12 +261,16 @@ final class PhoneRule {
         phone.isMarked()
             ? 1000 * (phone.markedSeconds - 1)
             : phone.heardTime - window.oldest() + MISSING_MILLIS;
-    if (positions.cellOf(phone.position) == PositionRule.EXCLUDED) {
+    long stated = positions.cellOf(phone.position);
+    if (stated == PositionRule.EXCLUDED) {
       // If it were forgotten, its next mark with no position would count against its sender.
       return phone.isMarked()
           ? remember(PositionRule.HIDDEN, GONE) | Standing.MARKED | Standing.HIDDEN
           : 0;
     }
+    lastSeenAt =
+        stated < 0 ? phone.position : positions.at(rank, phone.position, phone.velocity, 0);
+    lastCell = lastSeenAt == phone.position ? stated : positions.cellOf(lastSeenAt);
     if (phone.stood || phone.missing) {
       return miss();
     } else if (phone.isMarked()) {
@@ -297,13 +285,13 @@ final class PhoneRule {
     phone.news |= phone.stood && !phone.isMarked() ? PhoneNews.RAN_OUT : 0;
     if (quietMillis < 0) {
       phone.news |= PhoneNews.SUMMED;
-      phone.position = positions.middleOfTile(lastSeenAt());
+      phone.position = positions.middleOfTile(lastSeenAt);
       return 0;
     }
     quietMillis = phone.stood || isWatched() ? 0 : quietMillis;
     phone.fixTime = MISSING;
     boolean vouched = isVouchedFor();
-    signs = vouched || merelyLags() ? PhoneBatch.AWAITED : PhoneBatch.MISSING;
+    signs = vouched || vouching.merelyLags(phone.sender) ? PhoneBatch.AWAITED : PhoneBatch.MISSING;
     if (phone.isMarked()) {
       return Standing.REMEMBERED | Standing.MARKED | where | spotKey();
     }
@@ -350,24 +338,17 @@ final class PhoneRule {
   }
 
   private long tileKey() {
-    long at = lastSeenAt();
-    long cell = positions.cellOf(at);
-    return Standing.ofTile(cell < 0 ? positions.nearestTile(at) : grid.tileOfCell(cell));
+    return Standing.ofTile(
+        lastCell < 0 ? positions.nearestTile(lastSeenAt) : grid.tileOfCell(lastCell));
   }
 
   /** Nothing for a mover, which has soon left its spot. */
   private long spotKey() {
-    long cell = positions.cellOf(lastSeenAt());
+    long cell = lastCell;
     return cell >= 0
             && Doubt.stillness(positions.key(motions, rank, cell, cell, phone.velocity, 0)) == 1
         ? Standing.ofSpot(PlotCounts.spot(grid, cell))
         : 0;
-  }
-
-  private long lastSeenAt() {
-    return positions.cellOf(phone.position) < 0
-        ? phone.position
-        : positions.at(rank, phone.position, phone.velocity, 0);
   }
 
   private long remember(long position, int as) {

@@ -153,6 +153,22 @@ class EpochScannerTest {
   }
 
   @Test
+  void aNewPhoneTakesANoteALinkAndAChangeOfItsCell() {
+    int phones = 1 << 16;
+    PhoneTable table = scan(1000, Shedding.ALL, null, movers(phones / 2));
+    table.keep();
+    ScanContext context =
+        new ScanContext(
+            new Terms(1001, RULES, 1, Shedding.ALL, new int[0]), PARAMETERS.epochs(), GEOGRAPHY);
+    List<HeldParcel> parcels = movers(phones / 2 + phones);
+    parcels = parcels.subList(phones / 2 / Parcel.MAX_ROWS, parcels.size());
+
+    scanner.prepare(context, List.of(new EpochScanner.Input(SHARD, table, parcels)), 0, false);
+
+    assertThat(pool.account().bytes(Use.SCANS)).isCloseTo(phones * 24L, withinPercentage(5));
+  }
+
+  @Test
   void onePhonesRowsAreNotReadWithoutRoom() {
     long phone = movers(1).get(0).word(0, 0);
     List<HeldParcel> parcels = new ArrayList<>();

@@ -160,7 +160,7 @@ final class PlainTable {
     } else {
       kept = runOut(rank, phone);
       boolean awaited = kept && phone.state == State.MISSING;
-      boolean behind = through(phone.sender) < middle - window.length() - PhoneRule.LAG_MILLIS;
+      boolean behind = through(phone.sender) < middle - window.length() - Vouching.LAG_MILLIS;
       if (awaited && behind && !isVouchedFor(phone) && watched.containsKey(rank)) {
         step.lose(watched.get(rank), 0);
         watch(rank, watched.get(rank));

@@ -59,7 +59,9 @@ class PlaceIndexTest {
       places.add(new Place(id, "" + id, outlines.get(id - 1).toText(), 0, 1));
     }
     PlaceLocator locator = new PlaceLocator(new PlaceShapes(places).all().iterator());
-    for (int i = 0; i < 5000; i++) {
+    long[] positions = new long[5000];
+    long[] expected = new long[positions.length];
+    for (int i = 0; i < positions.length; i++) {
       int reach = (int) Math.pow(10, random.nextDouble(3, 8));
       int x = random.nextInt(-reach, reach);
       int y = random.nextInt(-reach, reach);
@@ -68,8 +70,16 @@ class PlaceIndexTest {
       for (int id = outlines.size(); id >= 1; id--) {
         ids = isContained(position, outlines.get(id - 1)) ? ids << 17 | id : ids;
       }
-      assertThat(locator.at(x, y, 0)).isEqualTo(ids & ((1L << 3 * 17) - 1));
+      positions[i] = (long) y << Integer.SIZE | Integer.toUnsignedLong(x);
+      expected[i] = ids & ((1L << 3 * 17) - 1);
+      assertThat(locator.at(x, y, 0)).isEqualTo(expected[i]);
     }
+
+    long[] found = new long[positions.length];
+    locator.locate(positions, positions.length, 0, found, new long[positions.length]);
+    assertThat(found).isEqualTo(expected);
+    locator.locate(positions, positions.length, 1, found, new long[positions.length]);
+    assertThat(found).containsOnly(0);
   }
 
   private static Point point(double x, double y) {
