@@ -121,7 +121,7 @@ class EpochScannerTest {
         List.of(new EpochScanner.Input(SHARD, null, List.of(parcel))),
         true);
 
-    assertThat(pool.usedBytes()).isBetween(150L * phones.length, 200L * phones.length);
+    assertThat(pool.usedBytes()).isBetween(85L * phones.length, 110L * phones.length);
   }
 
   @Test
