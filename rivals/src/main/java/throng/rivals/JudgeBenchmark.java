@@ -1,31 +1,21 @@
 package throng.rivals;
 
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import throng.city.City;
 import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.client.wire.Account;
-import throng.client.wire.Account.Span;
-import throng.client.wire.FeedProtocol.Progress;
-import throng.client.wire.Origin;
-import throng.client.wire.Shedding;
 import throng.cloak.DoubtSummary;
 import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
 import throng.cloak.VagueCloak;
-import throng.model.Build;
-import throng.model.Catalog;
-import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Completeness;
 import throng.model.EpochTotals;
@@ -33,17 +23,14 @@ import throng.model.Grid;
 import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.Rules;
-import throng.model.Source;
 import throng.model.VaguePhones;
 import throng.proxy.sources.EpochFacts;
 import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
-import throng.proxy.wire.Doubts;
+import throng.proxy.warming.MadeUpSource;
 import throng.proxy.wire.ScanCounts;
-import throng.proxy.wire.SenderCount;
-import throng.proxy.wire.SourceNews;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -56,9 +43,6 @@ public final class JudgeBenchmark {
   private static final int SAMPLE = 4_000_000;
   private static final int EPOCHS = 40;
   private static final int CLOAKERS = 15;
-  private static final Origin ORIGIN = new Origin("country", "feed", 0, false, true);
-  private static final long FEED = ORIGIN.feed(1);
-  private static final int SENDER = ORIGIN.sender(FEED, 0);
 
   /** Each load's shares of the phones that are missing, have no position, and are in doubt. */
   private enum Load {
@@ -83,25 +67,20 @@ public final class JudgeBenchmark {
   }
 
   private final Load load;
-  private final int[] byTile;
+  private final MadeUpSource source;
   private final Parameters parameters;
   private final Rules rules;
   private final Grid grid;
   private final Holdback holdback = new Holdback(new byte[32], 1);
-  private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, List<Long>> nanos = new LinkedHashMap<>();
-  private final Catalog catalog =
-      new Catalog(1, List.of(), List.of(), List.of(), List.of())
-          .with(CatalogPart.CLUSTER_VERSION, Build.VERSION_7)
-          .withSource(Source.named(ORIGIN.source(), ORIGIN.certificate()));
   private SourceMemory memory = SourceMemory.NONE;
 
   private JudgeBenchmark(Load load, Parameters defaults, int[] byTile) {
     this.load = load;
-    this.byTile = byTile;
     parameters = load == Load.NETWORK ? defaults.withCarry(Parameters.MAX_CARRY_MILLIS) : defaults;
     rules = parameters.initialRules();
     grid = parameters.grid(rules);
+    source = new MadeUpSource(parameters, byTile);
   }
 
   public static void main(String[] args) {
@@ -145,31 +124,18 @@ public final class JudgeBenchmark {
 
   private EpochTotals.V2 seal(long epoch, boolean begun) {
     boolean easing = begun && load == Load.EASING;
-    TileCounts all = share(easing ? 0.7 : 1 - (begun ? load.missing : 0));
+    MadeUpSource.Shares shares =
+        new MadeUpSource.Shares(
+            begun ? load.missing : 0, load.unplaced, Math.max(0.1, load.doubted), easing);
+    EpochFacts facts = source.facts(epoch, memory, shares);
+    TileCounts all = facts.present();
     List<TileCounts> parts =
         IntStream.range(0, CLOAKERS)
             .mapToObj(task -> all.only(tile -> grid.district(tile) % CLOAKERS == task))
             .toList();
-    ScanCounts counts = counts(all, begun ? load.missing : 0, easing);
+    ScanCounts counts = facts.counts();
     List<DoubtedRegion> doubted = doubted(all);
-    TileCounts present = time("adding up", () -> TileCounts.sum(parts));
-    EpochFacts facts =
-        new EpochFacts(
-            epoch,
-            epoch - 1,
-            parameters,
-            rules,
-            catalog,
-            Shedding.ALL,
-            easing ? Shedding.ALL / 2 : Shedding.ALL,
-            false,
-            List.of(news(epoch, begun && load.missing > 0 ? 15_000 : 0, all.total())),
-            counts,
-            Maps.uniqueIndex(counts.senders(), SenderCount::sender),
-            present,
-            List.of(),
-            all.total(),
-            EpochFacts.Tally.WHOLE);
+    time("adding up", () -> TileCounts.sum(parts));
     Patches patches = new Patches(grid, new SourceNoise(holdback, rules.k(), epoch));
     Judgement judged = time("judging", () -> Judgement.of(memory, facts, patches));
     memory = judged.memory();
@@ -196,85 +162,6 @@ public final class JudgeBenchmark {
     return time("doubt", () -> DoubtSummary.state(withPatches, grid, doubted, List.of()));
   }
 
-  private SourceNews news(long epoch, long lagMillis, long rows) {
-    long end = parameters.epochs().endMillis(epoch);
-    Span arrivals = new Span(parameters.epochs().startMillis(epoch), end - 1);
-    Span times = new Span(arrivals.first() - lagMillis, arrivals.last() - lagMillis);
-    Account account =
-        new Account(
-            epoch,
-            0,
-            rows,
-            0,
-            0,
-            0,
-            0,
-            0,
-            arrivals,
-            List.of(times),
-            false,
-            false,
-            false,
-            false,
-            times,
-            0,
-            0,
-            null);
-    return new SourceNews(
-        List.of(new Progress(FEED, epoch, epoch + 1, false, ORIGIN, List.of(), List.of(account))),
-        List.of());
-  }
-
-  private ScanCounts counts(TileCounts all, double missingShare, boolean easing) {
-    TileCounts missing = share(0.0002 + missingShare);
-    TileCounts unplaced = share(load.unplaced);
-    long phones = all.total();
-    long neverShed = easing ? phones * 5 / 7 : phones;
-    long ranOut = phones / 5000;
-    SenderCount count =
-        new SenderCount(
-            SENDER,
-            phones,
-            neverShed,
-            neverShed,
-            unplaced.total(),
-            0,
-            missing.total(),
-            ranOut,
-            0,
-            0,
-            0,
-            phones,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            new long[0]);
-    List<ScanCounts.Ground> grounds =
-        memory.doubts().find(SENDER).map(Doubts.Doubt::group).stream()
-            .map(group -> new ScanCounts.Ground(group, TileCounts.NONE, missing))
-            .toList();
-    TileCounts none = TileCounts.NONE;
-    return new ScanCounts(
-        Map.of(),
-        List.of(count),
-        grounds,
-        grounds.isEmpty() ? missing : none,
-        share(0.0005),
-        none,
-        none,
-        share(0.0002),
-        unplaced,
-        share(Math.max(0.1, load.doubted)),
-        easing ? share(0.3) : none,
-        none,
-        0,
-        0,
-        false);
-  }
-
   private List<DoubtedRegion> doubted(TileCounts all) {
     List<DoubtedRegion> regions = new ArrayList<>();
     for (int at = 0; at < all.tiles().length; at++) {
@@ -286,19 +173,6 @@ public final class JudgeBenchmark {
       }
     }
     return regions;
-  }
-
-  /** About some share of each tile's phones, as by chance. */
-  private TileCounts share(double share) {
-    int[] counts = new int[byTile.length];
-    Arrays.setAll(
-        counts,
-        tile -> {
-          double mean = share * byTile[tile];
-          double noise = mean < 3 ? 0 : random.nextGaussian() * Math.sqrt(mean * (1 - share));
-          return (int) Math.max(0, mean + noise + random.nextDouble());
-        });
-    return new TileCounts(IntStream.range(0, counts.length).toArray(), counts).withoutZeros();
   }
 
   private <T> T time(String step, Supplier<T> work) {

@@ -30,6 +30,8 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  * so these have all the usual ones.
  */
 final class Drill {
+  static final long START_MILLIS = 1_800_000_000_000L;
+
   /** The share of each epoch of a round, and then of all its others. */
   private static final int[] SHARES = {6000, 5000, 7000, 9000, Shedding.ALL};
 
@@ -59,7 +61,7 @@ final class Drill {
             parameters.motions(),
             new PlaceIndex(parameters.epochs(), phones.places()));
     dense.set(0, geography.grid().tiles() / 2);
-    epoch = parameters.epochs().at(1_800_000_000_000L);
+    epoch = parameters.epochs().at(START_MILLIS);
   }
 
   /** Runs one round from an empty table, and gives how many rows got each verdict, by its code. */

@@ -15,9 +15,9 @@ import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
 
 /**
- * Before a large load, has a new proxy compile its scans and touch its memory. Cold, they take
- * several times as long. It goes by the ledger's last load, or else by the size of the service
- * area. A small cluster pays nothing. See {@code journal/warming-up.md}.
+ * Before a large load, has a new proxy compile its scans and its judge, and touch its memory. Cold,
+ * they take several times as long. It goes by the ledger's last load, or else by the size of the
+ * service area. A small cluster pays nothing. See {@code journal/warming-up.md}.
  */
 public final class WarmUp {
   /** Fewer phones on one proxy are in time even on cold code. */
@@ -84,6 +84,7 @@ public final class WarmUp {
     for (int round = 0; round < ROUNDS; round++) {
       drill.run();
     }
+    JudgeDrill.run(parameters);
     reserve.accept(phones * BYTES_A_PHONE);
   }
 

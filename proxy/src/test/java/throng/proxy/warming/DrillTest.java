@@ -25,4 +25,12 @@ class DrillTest {
     assertThat(verdicts[Verdict.OVERLOADED.code()]).isPositive();
     assertThat(verdicts[Verdict.INVALID.code()]).isZero();
   }
+
+  @ParameterizedTest
+  @CsvSource({"3.65, 40.5, 16.35, 49.5", "10, 45, 10.2, 45.1", "179.7, -17, 180, -16.6"})
+  void theJudgeGetsAsFarAsListingTiles(double west, double south, double east, double north) {
+    Bounds bounds = new Bounds(west, south, east, north);
+
+    assertThat(JudgeDrill.run(Parameters.defaults(bounds, ClockSource.WALL)).tiles()).isNotEmpty();
+  }
 }
