@@ -17,8 +17,12 @@ import throng.ledger.log.MemberConfiguration;
  * as a candidate would, so an election finds its connections open.
  */
 final class VoterReach {
-  private static final Duration EVERY = Duration.ofSeconds(1);
-  private static final Duration LASTING = Duration.ofSeconds(5);
+  private static final Duration ROUND = Duration.ofSeconds(2);
+
+  /** While some voter does not answer. */
+  private static final Duration QUICK_ROUND = Duration.ofSeconds(1);
+
+  private static final Duration LASTING = Duration.ofSeconds(4);
 
   private static final Executor CALLERS =
       Executors.newCachedThreadPool(
@@ -27,7 +31,7 @@ final class VoterReach {
   private final String name;
   private final Map<String, Long> failingSince = new ConcurrentHashMap<>();
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
-  private long askedNanos = System.nanoTime();
+  private long askedNanos = System.nanoTime() - QUICK_ROUND.toNanos();
 
   VoterReach(String name) {
     this.name = name;
@@ -39,7 +43,8 @@ final class VoterReach {
     // A voter that the leader can't reach says so itself.
     Set<String> wanted = voters.contains(name) && !member.leading() ? voters : Set.of();
     failingSince.keySet().retainAll(wanted);
-    if (System.nanoTime() - askedNanos >= EVERY.toNanos()) {
+    Duration round = failingSince.isEmpty() ? ROUND : QUICK_ROUND;
+    if (System.nanoTime() - askedNanos >= round.toNanos()) {
       askedNanos = System.nanoTime();
       wanted.stream()
           .filter(other -> !other.equals(name) && asking.add(other))
