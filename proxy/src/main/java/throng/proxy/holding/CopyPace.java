@@ -17,22 +17,27 @@ import throng.proxy.clock.ClusterClock;
  * they take what is spare, and still end in an overload. See {@code journal/moving-tables.md}.
  */
 final class CopyPace {
-  /** They stop this part of an epoch before its close, when its last early scans begin. */
-  private static final double BEFORE_CLOSE = 0.1;
+  /** They stop so long before a close, when its last early scans begin, or a tenth of an epoch. */
+  private static final long BEFORE_CLOSE_MILLIS = 1000;
 
-  /** An epoch that is still unpublished this part of one later may well be waiting for a table. */
-  private static final double AFTER_CLOSE = 0.3;
+  /** No pause is over so many times as long. An epoch that takes longer may wait for a table. */
+  private static final int LONGEST_PAUSE = 3;
 
   private static final int PAUSE_IN_PARTS = 3;
 
+  /** A part that takes longer shows a full link or a busy source, and goes alone. */
+  private static final long QUICK_MILLIS = 250;
+
   private final Loop loop;
   private final ClusterClock clock;
-  private final Epochs epochs;
+  private final long epochMillis;
+  private final long beforeCloseMillis;
   private final BooleanSupplier busy;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private long published = Epochs.NONE;
   private int underWay;
   private long pausedUntil;
+  private boolean quick;
 
   private record Waiting(BooleanSupplier awaited, CompletableFuture<Void> turn) {}
 
@@ -40,7 +45,8 @@ final class CopyPace {
     this.clock = clock;
     this.busy = busy;
     loop = context.loop();
-    epochs = context.settings().parameters().epochs();
+    epochMillis = context.settings().parameters().epochMillis();
+    beforeCloseMillis = Math.min(BEFORE_CLOSE_MILLIS, epochMillis / 10);
   }
 
   void onPublished(long epoch) {
@@ -50,7 +56,7 @@ final class CopyPace {
 
   /** Whether copies may go side by side. */
   boolean isCalm() {
-    return !isClosing() && !busy.getAsBoolean();
+    return quick && !isClosing() && !busy.getAsBoolean();
   }
 
   /** Fetches a part in its turn, or as soon as an epoch waits for it. */
@@ -72,7 +78,8 @@ final class CopyPace {
   }
 
   private boolean isOpen() {
-    return isCalm() || (!isClosing() && underWay == 0 && loop.elapsedMillis() >= pausedUntil);
+    boolean paused = busy.getAsBoolean() && loop.elapsedMillis() < pausedUntil;
+    return isCalm() || (underWay == 0 && !paused && !isClosing());
   }
 
   private <T> CompletableFuture<T> timed(Supplier<CompletableFuture<T>> part) {
@@ -82,16 +89,19 @@ final class CopyPace {
         .whenComplete(
             (done, failure) -> {
               underWay--;
-              long pause = failure == null ? PAUSE_IN_PARTS * (loop.elapsedMillis() - since) : 0;
+              long took = loop.elapsedMillis() - since;
+              quick = took < QUICK_MILLIS;
+              long pause = Math.min(PAUSE_IN_PARTS * took, LONGEST_PAUSE * beforeCloseMillis);
               pausedUntil = loop.elapsedMillis() + pause;
+              loop.execute(this::poll);
               loop.schedule(pause, this::poll);
             });
   }
 
   private boolean isClosing() {
-    long length = epochs.lengthMillis();
     long left = clock.untilNextClose();
-    return left < BEFORE_CLOSE * length
-        || (left <= length && length - left < AFTER_CLOSE * length && published < clock.closed());
+    boolean justClosed =
+        left <= epochMillis && epochMillis - left < LONGEST_PAUSE * beforeCloseMillis;
+    return left < beforeCloseMillis || (justClosed && published < clock.closed());
   }
 }
