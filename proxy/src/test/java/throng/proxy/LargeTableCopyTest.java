@@ -11,7 +11,7 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.client.wire.Shards;
 import throng.model.Epochs;
-import throng.proxy.shedding.Capacity;
+import throng.proxy.memory.MemoryAccount;
 import throng.proxy.shedding.LoadShedder;
 import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
@@ -70,10 +70,9 @@ class LargeTableCopyTest {
 
   @Test
   void oneShardMayTakeAllTheRoomForVisitors() {
-    LoadShedder shedder =
-        new LoadShedder(new Epochs(10_000), 1000, new Capacity(16L << 30, 1), true, () -> 0);
-    assertThat(shedder.hasRoomForVisitors(new long[] {5L << 30})).isTrue();
-    assertThat(shedder.hasRoomForVisitors(new long[] {5L << 30, 1})).isFalse();
+    MemoryAccount account = new MemoryAccount(16L << 30);
+    assertThat(account.visitorsFullness(5L << 30)).isEqualTo(1);
+    assertThat(account.visitorsFullness((5L << 30) + 1)).isGreaterThan(1);
   }
 
   private static boolean isCopying(SimMachine<ProxyService> proxy) {

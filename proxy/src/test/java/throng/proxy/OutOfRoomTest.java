@@ -101,9 +101,8 @@ class OutOfRoomTest {
                 .count());
   }
 
-  /** The limit of phones allows each an undo log, which those at rest never take. */
+  /** Those that are at rest and silent take no undo log. */
   @Test
-  @ExpectedToFail("core-76: a lost site sheds phones at rest that its memory has room for")
   void phonesAtRestAreNotShedWhileTheyFit() {
     start("abcab");
     speed = 0;

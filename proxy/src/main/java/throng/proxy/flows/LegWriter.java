@@ -11,6 +11,8 @@ import throng.cloak.flows.Ration;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowPeriod;
+import throng.proxy.memory.BufferPool;
+import throng.proxy.memory.PairRun;
 
 /** Logs one epoch's legs. This is the only way into the log, so it is where rations are kept. */
 final class LegWriter {
@@ -88,10 +90,11 @@ final class LegWriter {
   }
 
   /** With the new legs, and without the days that are no longer needed. */
-  ShardLegs finish(long otherBytes, List<BlindSpell> blind) {
+  ShardLegs finish(long otherBytes, List<BlindSpell> blind, BufferPool pool) {
     long slot = LegRecord.slot(now());
     long oldest = schedule.dayAt(slot - FlowSchedule.KEPT_SLOTS).calendar().fromSlot();
     Map<Long, LegLog> days = new TreeMap<>(before.days().tailMap(oldest));
+    Map<Long, PairRun> runs = new HashMap<>();
     added.forEach(
         (day, byPhone) -> {
           LongArrayList phones = new LongArrayList();
@@ -101,12 +104,10 @@ final class LegWriter {
                 own.forEach(record -> phones.add(phone));
                 records.addAll(own);
               });
-          days.put(
-              day,
-              before
-                  .log(day)
-                  .with(LegLog.Run.sorting(phones.toLongArray(), records.toLongArray())));
+          days.put(day, before.log(day));
+          runs.put(day, LegLog.sorting(phones.toLongArray(), records.toLongArray()));
         });
+    days.replaceAll((day, log) -> log.with(runs.getOrDefault(day, PairRun.EMPTY), pool));
     return new ShardLegs(before.sinceMillis(), nowMillis, days, otherBytes, blind);
   }
 }

@@ -12,6 +12,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.cloak.flows.BlindSpell;
+import java.util.stream.IntStream;
+import throng.proxy.memory.BufferPool;
+import throng.proxy.memory.PairRun;
 import throng.proxy.places.Visits;
 
 /**
@@ -36,7 +39,7 @@ public final class ShardFlows {
   /** When the last table's places began to remember their visitors. */
   private long visitorsSinceMillis;
 
-  /** What the last table's visitors took of the heap. */
+  /** What the last table's visitors took. */
   private long visitorBytes;
 
   /** The middle of the last epoch with a sweep, which is when its fixes were taken, on average. */
@@ -87,12 +90,12 @@ public final class ShardFlows {
    */
   public boolean givesWay(long millis) {
     return trails == null
-        ? legs.heapBytes() > visitorBytes
+        ? legs.bytes() > visitorBytes
         : millis - visitorsSinceMillis < SHORT_AGAIN_MILLIS;
   }
 
   /** Takes the next table's visits, and once a minute has {@code sweep} go through its phones. */
-  public void follow(Epoch epoch, Visits visits, Consumer<StayRule> sweep) {
+  public void follow(Epoch epoch, Visits visits, BufferPool pool, Consumer<StayRule> sweep) {
     FlowSchedule schedule = epoch.schedule;
     LegWriter writer = new LegWriter(legs, schedule, epoch.millis, epoch.carryMillis);
     if (trails == null && epoch.hasSightings) {
@@ -119,8 +122,10 @@ public final class ShardFlows {
       sweep.accept(rule);
       sweptMillis = epoch.millis + epoch.lengthMillis / 2;
     }
-    legs = writer.finish(otherBytes(), outages.spells());
-    visitorBytes = visits.heapBytes();
+    ShardLegs before = legs;
+    legs = writer.finish(otherBytes(), outages.spells(), pool);
+    before.release();
+    visitorBytes = visits.visitorBytes();
     visitorsSinceMillis = visits.since() * epoch.lengthMillis;
   }
 
@@ -171,9 +176,11 @@ public final class ShardFlows {
             (day, log) -> {
               out.add(day.longValue());
               out.add(log.runs().size());
-              for (LegLog.Run run : log.runs()) {
-                writeArray(run.phones(), out);
-                writeArray(run.records(), out);
+              for (PairRun run : log.runs()) {
+                out.add(run.size());
+                IntStream.range(0, run.size()).forEach(at -> out.add(run.phone(at)));
+                out.add(run.size());
+                IntStream.range(0, run.size()).forEach(at -> out.add(run.record(at)));
               }
             });
   }
@@ -189,9 +196,9 @@ public final class ShardFlows {
     Map<Long, LegLog> days = new HashMap<>();
     for (long left = in.nextLong(); left > 0; left--) {
       long day = in.nextLong();
-      List<LegLog.Run> runs = new ArrayList<>();
+      List<PairRun> runs = new ArrayList<>();
       for (long run = in.nextLong(); run > 0; run--) {
-        runs.add(new LegLog.Run(readArray(in), readArray(in)));
+        runs.add(LegLog.runOf(readArray(in), readArray(in)));
       }
       days.put(day, new LegLog(List.copyOf(runs)));
     }

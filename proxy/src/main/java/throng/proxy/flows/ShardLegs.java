@@ -3,6 +3,10 @@ package throng.proxy.flows;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import io.netty.util.AbstractReferenceCounted;
+import io.netty.util.ReferenceCounted;
+import throng.proxy.memory.PairRun;
 import throng.cloak.flows.BlindSpell;
 import throng.cloak.flows.FlowTally;
 import throng.model.Epochs;
@@ -10,8 +14,8 @@ import throng.model.flows.FlowDay;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.ZoneTree;
 
-/** One shard's logged legs, as of one table. It never changes, so any thread may count it. */
-public final class ShardLegs {
+/** One shard's logged legs, as of one table. It never changes, so any thread may count it while it is retained. */
+public final class ShardLegs extends AbstractReferenceCounted {
   private final long sinceMillis;
   private final long throughMillis;
   private final long otherBytes;
@@ -71,8 +75,27 @@ public final class ShardLegs {
   }
 
   /** With the shard's trails and absent phones. */
+  public long bytes() {
+    return otherBytes + runs().mapToLong(PairRun::bytes).sum();
+  }
+
+  /** The part of that which is on the heap. */
   public long heapBytes() {
-    return otherBytes + 2L * Long.BYTES * days.values().stream().mapToLong(LegLog::size).sum();
+    return otherBytes + runs().mapToLong(PairRun::heapBytes).sum();
+  }
+
+  @Override
+  protected void deallocate() {
+    runs().forEach(PairRun::release);
+  }
+
+  @Override
+  public ReferenceCounted touch(Object hint) {
+    return this;
+  }
+
+  private Stream<PairRun> runs() {
+    return days.values().stream().flatMap(log -> log.runs().stream());
   }
 
   LegLog log(long day) {

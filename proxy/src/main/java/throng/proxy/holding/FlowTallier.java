@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -49,9 +50,11 @@ final class FlowTallier {
     Closing closing = request.closing();
     Map<Integer, ShardLegs> logs = new TreeMap<>();
     List<Integer> lacking = new ArrayList<>();
+    List<ShardLegs> retained = new ArrayList<>();
     for (int shard : request.shards()) {
-      tables
-          .keptLegs(shard)
+      Optional<ShardLegs> kept = tables.retainLegs(shard);
+      kept.ifPresent(retained::add);
+      kept
           .filter(log -> log.throughMillis() >= closing.closesMillis())
           .filter(log -> log.keeps(closing.period()))
           .ifPresentOrElse(log -> logs.put(shard, log), () -> lacking.add(shard));
@@ -66,7 +69,7 @@ final class FlowTallier {
       recent.put(work, parts);
       loop.schedule(KEEP_MILLIS, () -> recent.invalidate(work));
     }
-    return parts.thenApply(
+    return parts.whenComplete((all, failure) -> retained.forEach(ShardLegs::release)).thenApply(
         all -> all.get(request.part()).page(request.from(), FlowProtocol.PAGE_BYTES));
   }
 

@@ -198,7 +198,7 @@ final class TableFetcher {
         account.fitsTables(table)
             && account.fits(Claim.TAKEOVER, 2 * table - bytes)
             && copier.pool().fitsArena(Claim.TAKEOVER, table - bytes)
-            && LongStream.of(tables.visitorBytes()).sum() / 3 * 2 <= account.mostForVisitors();
+            && account.visitorsFullness(tables.visitorBytes()) <= 1.5;
     lackedRoom = !fits;
     return fits;
   }

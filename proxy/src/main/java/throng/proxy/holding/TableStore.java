@@ -3,6 +3,7 @@ package throng.proxy.holding;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.proxy.decisions.Decision;
@@ -16,7 +17,7 @@ import throng.proxy.phones.TableSize;
 final class TableStore {
   private final @Nullable TableRef[] tables = new TableRef[Shards.COUNT];
 
-  /** What each shard's visits take. While a table is being made, what its last one's did. */
+  /** What each shard's visits take of the heap. While a table is being made, what its last one's did. */
   private final long[] visitorBytes = new long[Shards.COUNT];
 
   /** Each shard's newest table that has been made. It may have been freed since. */
@@ -38,7 +39,7 @@ final class TableStore {
     } else {
       table.table.thenAccept(
           done -> {
-            visitorBytes[shard] = done.visits().keptBytes();
+            visitorBytes[shard] = done.visits().heapBytes();
             made[shard] = done;
           });
     }
@@ -61,8 +62,13 @@ final class TableStore {
   }
 
   /** A shard's legs as of some decided table, even while a scan has the entries. */
-  Optional<ShardLegs> keptLegs(int shard) {
+  private Optional<ShardLegs> keptLegs(int shard) {
     return Optional.ofNullable(made[shard]).flatMap(PhoneTable::keptLegs);
+  }
+
+  /** The same, for the caller to release. */
+  Optional<ShardLegs> retainLegs(int shard) {
+    return Optional.ofNullable(made[shard]).flatMap(PhoneTable::retainLegs);
   }
 
   int count() {
@@ -79,14 +85,12 @@ final class TableStore {
   }
 
   /** With what flows keep on the heap, which shares their allowance. */
-  long[] visitorBytes() {
-    long[] bytes = visitorBytes.clone();
-    Arrays.setAll(bytes, shard -> bytes[shard] + flowBytes(shard));
-    return bytes;
+  long visitorBytes() {
+    return IntStream.range(0, Shards.COUNT).mapToLong(shard -> visitorBytes[shard] + keptLegs(shard).map(ShardLegs::heapBytes).orElse(0L)).sum();
   }
 
   long flowBytes(int shard) {
-    return keptLegs(shard).map(ShardLegs::heapBytes).orElse(0L);
+    return keptLegs(shard).map(ShardLegs::bytes).orElse(0L);
   }
 
   /** Each shard's table's name, or {@link Decision#NONE}. */

@@ -18,8 +18,11 @@ public final class MemoryAccount {
   /** An entry, and its place in an index that is as full as it gets. */
   public static final int TABLE_BYTES_A_PHONE = 72;
 
-  /** What an undo log and a tally's changes take for a phone that is settled in full. */
-  public static final int SCAN_BYTES_A_PHONE = 96;
+  /**
+   * What an undo log, a link and a tally's change take for a phone that is settled in full, if a
+   * third of such phones are near named places.
+   */
+  public static final int SCAN_BYTES_A_PHONE = 80;
 
   /** A scan's link from one row of a phone to the next. */
   public static final int SCAN_BYTES_A_ROW = Long.BYTES;
@@ -31,6 +34,9 @@ public final class MemoryAccount {
   public enum Use {
     ROWS,
     TABLES,
+
+    /** The logs of named places' visitors and of flows' legs. */
+    VISITORS,
 
     /** Undo logs, links between rows, and changes of tallies. */
     SCANS,
@@ -81,6 +87,8 @@ public final class MemoryAccount {
 
   private final long limit;
   private final long heapBytes;
+  private final boolean holdsLogs;
+  private final ScanCosts scans = new ScanCosts(SCAN_BYTES_A_PHONE);
   private final AtomicLong addedToHeap = new AtomicLong();
   private volatile long keptOnHeap;
   private final Map<Use, AtomicLong> bytes =
@@ -89,13 +97,18 @@ public final class MemoryAccount {
 
   /** So many bytes beside a heap of some size. */
   public MemoryAccount(long limit, long heapBytes) {
-    this.limit = limit;
-    this.heapBytes = heapBytes;
+    this(limit, heapBytes, limit >= heapBytes);
   }
 
-  /** Beside a heap that is a quarter larger, as when an operator has sized that. */
+  /** It holds logs, beside a heap that is a quarter larger. */
   public MemoryAccount(long limit) {
-    this(limit, LongMath.saturatedAdd(limit, limit / 4));
+    this(limit, LongMath.saturatedAdd(limit, limit / 4), true);
+  }
+
+  private MemoryAccount(long limit, long heapBytes, boolean holdsLogs) {
+    this.limit = limit;
+    this.heapBytes = heapBytes;
+    this.holdsLogs = holdsLogs;
   }
 
   public long limit() {
@@ -131,7 +144,7 @@ public final class MemoryAccount {
   }
 
   public long mostForTables() {
-    return limit / 16 * 9;
+    return limit / 16 * 9 - visitors();
   }
 
   /**
@@ -139,10 +152,7 @@ public final class MemoryAccount {
    * long grace or a ledger that is down needs that much.
    */
   public long roomForRows() {
-    double tally =
-        (double) bytes(Use.TABLES)
-            * (TABLE_BYTES_A_PHONE + SCAN_BYTES_A_PHONE)
-            / TABLE_BYTES_A_PHONE;
+    double tally = (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
     return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, limit / 4, limit / 2);
   }
 
@@ -156,9 +166,10 @@ public final class MemoryAccount {
     return mostForTables() / (TABLE_BYTES_A_PHONE + Long.BYTES);
   }
 
-  /** Notes what visitors and flows keep on the heap. */
-  public void setKeptOnHeap(long bytes) {
-    keptOnHeap = bytes;
+  /** Notes that an epoch's tables are made, and what their visitors and flows keep on the heap. */
+  public void tablesMade(long onHeap) {
+    keptOnHeap = onHeap;
+    scans.endEpoch();
   }
 
   /** Notes what undecided tallies add to that, or have ceased to if it is negative. */
@@ -181,15 +192,42 @@ public final class MemoryAccount {
 
   /** How many phones its tables may have, so that one tally can settle them all. */
   public long phones() {
-    return (most(Claim.TALLY) - leastForRows()) / (TABLE_BYTES_A_PHONE + SCAN_BYTES_A_PHONE);
+    return (long) ((double) (most(Claim.TALLY) - leastForRows() - visitors()) / bytesAPhone());
+  }
+
+  /** Notes what the scan of one table took, which counted so many phones. */
+  public void scanned(long phones, long scanBytes) {
+    scans.note(phones, scanBytes);
+  }
+
+  /** Whether the long logs of visitors and legs are here. Otherwise the heap has more room. */
+  public boolean holdsLogs() {
+    return holdsLogs;
+  }
+
+  /** How full the room for visitors and flows is, if they keep so much on the heap. */
+  public double visitorsFullness(long onHeap) {
+    return Math.max((double) onHeap / (double) mostForVisitors(), (double) bytes(Use.VISITORS) / (double) mostForLogs());
   }
 
   /**
-   * What named places' visitors and flows may keep on the heap, which is a quarter of that. Once an
-   * hour they are all copied, and another proxy's loss brings more.
+   * What named places' visitors and flows may keep on the heap, which is a quarter of that. Another proxy's loss brings more.
    */
-  public long mostForVisitors() {
+  long mostForVisitors() {
     return heapBytes / 4;
+  }
+
+  private long mostForLogs() {
+    return limit / 5;
+  }
+
+  /** More than their room is about to be forgotten. */
+  private long visitors() {
+    return Math.min(bytes(Use.VISITORS), mostForLogs());
+  }
+
+  private double bytesAPhone() {
+    return TABLE_BYTES_A_PHONE + scans.bytesAPhone();
   }
 
   private long most(Claim claim) {

@@ -146,6 +146,11 @@ public final class Pages {
     }
   }
 
+  /** What it has taken of the pool. */
+  public long bytes() {
+    return (long) capacity * Long.BYTES;
+  }
+
   /** Makes room for so many longs in all. */
   public void reserve(int longs) {
     while (longs > capacity) {

@@ -71,7 +71,7 @@ final class FlowSweep {
       sweep = new FlowSweep(new ShardFlows(millis), pool);
       entries.setFlows(sweep);
     }
-    sweep.follow(context, shard, table, entries, pending);
+    sweep.follow(context, shard, table, entries, pending, pool);
   }
 
   private void follow(
@@ -79,7 +79,7 @@ final class FlowSweep {
       int shard,
       PhoneTable table,
       PhoneEntries entries,
-      PendingReports pending) {
+      PendingReports pending, BufferPool pool) {
     PositionRule positions = context.positions();
     flows.follow(
         new ShardFlows.Epoch(
@@ -92,7 +92,7 @@ final class FlowSweep {
             context.geography().flows(),
             (longitude, latitude) ->
                 positions.cellOf(Halves.pack((int) latitude, (int) longitude))),
-        table.visits(),
+        table.visits(), pool,
         rule -> {
           pending.writeAll();
           sweep(rule, context, table.tick(), entries);
@@ -216,6 +216,7 @@ final class FlowSweep {
   }
 
   void free() {
+    flows.legs().release();
     stays.trim(0);
   }
 }

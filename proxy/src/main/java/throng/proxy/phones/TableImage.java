@@ -66,7 +66,7 @@ public record TableImage(
         state.epoch(),
         state.tick(),
         chunks,
-        state.visits(),
+        state.visits().share(),
         state.sums().pieces(),
         flows == null ? List.of() : flows.pieces(),
         arena);
@@ -99,14 +99,15 @@ public record TableImage(
       }
     }
     entries.setFlows(flows.isEmpty() ? null : FlowSweep.of(flows, pool));
+    PhoneTable table = PhoneTable.of(pool, entries, new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits.borrow()));
     free();
-    return PhoneTable.of(
-        pool, entries, new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits));
+    return table;
   }
 
   /** Gives its memory back. Nothing may read it afterwards. */
   public void free() {
     arena.release();
+    visits.release();
   }
 
   private static LongBuffer longs(ByteBuffer chunk) {

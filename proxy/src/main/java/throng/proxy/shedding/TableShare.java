@@ -1,5 +1,6 @@
 package throng.proxy.shedding;
 
+import java.util.function.LongSupplier;
 import throng.client.wire.Shedding;
 
 /**
@@ -16,19 +17,19 @@ final class TableShare {
    */
   private static final double RISE_TO = 0.9;
 
-  private final long mostPhones;
-  private final long mostKept;
+  private final LongSupplier mostPhones;
+  private final LongSupplier mostKept;
   private boolean drops;
   private int share = Shedding.ALL;
   private double lastOfATable;
   private int lastAdmitted = Shedding.ALL;
 
   TableShare(long mostPhones) {
-    this(mostPhones, mostPhones);
+    this(() -> mostPhones, () -> mostPhones);
   }
 
   /** Tables of up to {@code mostKept} phones may keep those that are shed. */
-  TableShare(long mostPhones, long mostKept) {
+  TableShare(LongSupplier mostPhones, LongSupplier mostKept) {
     this.mostKept = mostKept;
     this.mostPhones = mostPhones;
   }
@@ -53,10 +54,10 @@ final class TableShare {
   void observe(long phones, int tables, int admitted) {
     double kept = lastOfATable * tables * Math.min(1, (double) admitted / lastAdmitted);
     double growth = lastOfATable == 0 ? 0 : Math.max(0, phones - kept);
-    double fullness = Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones;
+    double fullness = Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones.getAsLong();
     lastOfATable = (double) phones / Math.max(1, tables);
     lastAdmitted = admitted;
-    drops = admitted < Shedding.ALL || phones + growth > (double) mostKept;
+    drops = admitted < Shedding.ALL || phones + growth > (double) mostKept.getAsLong();
     if (fullness > 1) {
       share = Math.max(1, (int) (admitted / fullness));
     } else if (fullness * Shedding.ALL <= admitted) {

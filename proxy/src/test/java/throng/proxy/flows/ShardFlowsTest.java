@@ -14,6 +14,7 @@ import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.ZoneGrid;
 import throng.model.Zoning;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.places.Visits;
 
 class ShardFlowsTest {
@@ -52,7 +53,7 @@ class ShardFlowsTest {
               false,
               schedule,
               (x, y) -> grid.cellAt((int) x, (int) y)),
-          Visits.NONE,
+          Visits.NONE, new BufferPool(Runnable::run),
           rule -> {
             rule.load(kept[0], kept[1]);
             rule.see(PHONE, fix);

@@ -15,8 +15,8 @@ class MemoryAccountTest {
   @Test
   void theLimitsAreThoseOfTheManual() {
     assertThat(account.reports()).isEqualTo(HEAP / 300);
-    assertThat((double) account.phones() / (double) account.reports()).isBetween(1.05, 1.06);
-    assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.6, 1.61);
+    assertThat((double) account.phones() / (double) account.reports()).isBetween(1.16, 1.17);
+    assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.44, 1.45);
     assertThat(account.mostForVisitors()).isEqualTo(HEAP / 4);
   }
 
@@ -46,7 +46,7 @@ class MemoryAccountTest {
     account.addToHeap(HEAP / 5);
     assertThat(account.fitsHeap()).isTrue();
 
-    account.setKeptOnHeap(HEAP / 4);
+    account.tablesMade(HEAP / 4);
     assertThat(account.fitsHeap()).isFalse();
   }
 }

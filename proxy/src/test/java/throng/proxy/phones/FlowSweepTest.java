@@ -337,11 +337,11 @@ class FlowSweepTest {
     stay(20, HOME);
     epoch += 7 * 360;
     stay(12, SILENT);
-    assertThat(legs(table).orElseThrow().heapBytes()).isPositive();
+    assertThat(legs(table).orElseThrow().bytes()).isPositive();
 
     epoch += 360;
     stay(12, SILENT);
-    assertThat(legs(table).orElseThrow().heapBytes()).isZero();
+    assertThat(legs(table).orElseThrow().bytes()).isZero();
   }
 
   @Test

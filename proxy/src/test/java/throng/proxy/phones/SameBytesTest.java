@@ -103,7 +103,7 @@ class SameBytesTest {
         }
       }
       IntStream.range(0, SHARDS).forEach(shard -> rest(shard, context, parcels));
-      assertAlike(table -> table.keptLegs().map(ShardLegs::heapBytes));
+      assertAlike(table -> table.keptLegs().map(ShardLegs::bytes));
     }
     assertAlike(SameBytesTest::stays);
     Arrays.stream(holders).flatMap(Arrays::stream).forEach(PhoneTable::free);

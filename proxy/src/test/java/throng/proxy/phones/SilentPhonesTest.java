@@ -131,13 +131,13 @@ class SilentPhonesTest {
     assertThat(table.visits().tally().present(1)).isZero();
     LongStream.range(15, 363).forEach(each -> scan());
     assertThat(table.size()).isZero();
-    assertThat(table.visits().heapBytes()).isPositive();
+    assertThat(table.visits().visitorBytes()).isPositive();
 
     for (int hours = 2; hours <= 26; hours++) {
       epoch = last + 360L * hours;
       scan();
     }
-    assertThat(table.visits().heapBytes()).isZero();
+    assertThat(table.visits().visitorBytes()).isZero();
   }
 
   /** Scans the next epoch, with a report from its start for each latitude. */

@@ -24,7 +24,7 @@ class VisitorMemoryTest {
   void aShardsVisitorsAreCopiedInPartsThatEachFitACall() {
     Watched visits = passing(PLACES);
 
-    assertThat(visits.heapBytes()).isGreaterThan(Frames.maxBody(Role.PROXY, Role.PROXY));
+    assertThat(visits.visitorBytes()).isGreaterThan(Frames.maxBody(Role.PROXY, Role.PROXY));
     assertThat(Arrays.stream(VisitsTest.parts(visits))).allMatch(part -> part.length < 1 << 20);
     Watched copy = VisitsTest.copyOf(visits);
     assertThat(Arrays.deepEquals(VisitsTest.parts(copy), VisitsTest.parts(visits))).isTrue();
@@ -41,7 +41,7 @@ class VisitorMemoryTest {
     assertThat(tally.visitors(29, 3)).containsOnly(PHONES);
     assertThat(List.of(tally.visits(28), tally.visitorsToday(28))).containsOnly(0);
     assertThat(tally.visitors(28, 3)).containsOnly(0);
-    assertThat(visits.heapBytes()).isEqualTo(passing(1).heapBytes());
+    assertThat(visits.visitorBytes()).isEqualTo(passing(1).visitorBytes());
   }
 
   /** A proxy tallies half of its reports, or all of them while the other holder is away. */

@@ -354,13 +354,13 @@ class VisitsTest {
 
   @Test
   void aVisitorIsForgottenAfterTwentySixHours() {
-    long empty = Watched.NONE.step(epoch, index, CARRY).finish().heapBytes();
+    long empty = Watched.NONE.step(epoch, index, CARRY).finish().visitorBytes();
     report(100, false);
     report(5000, true);
-    assertThat(visits.heapBytes()).isGreaterThanOrEqualTo(empty + 16);
+    assertThat(visits.visitorBytes()).isGreaterThanOrEqualTo(empty + 16);
     epoch += 26 * 360;
     silence();
-    assertThat(visits.heapBytes()).isLessThan(empty + 16);
+    assertThat(visits.visitorBytes()).isLessThan(empty + 16);
   }
 
   /** Phones jump between far spots, over three days with gaps, and one copy goes through bytes. */

@@ -26,8 +26,8 @@ record Watched(Visits visits, Map<Long, long[]> phones) {
     return new Watched(visits.afresh(), phones);
   }
 
-  long heapBytes() {
-    return visits.heapBytes();
+  long visitorBytes() {
+    return visits.visitorBytes();
   }
 
   record Step(
