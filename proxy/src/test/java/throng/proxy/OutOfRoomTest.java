@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -124,10 +123,11 @@ class OutOfRoomTest {
   void phonesThatAreShedWhileAProxyRestartsCountAgainWithNoNewReport() {
     start("abc");
     speed = 0;
-    int fifth = (int) (ACCOUNT.phones() * 3 / 2 * 0.85 / 5);
+    int fifth = (int) (ACCOUNT.phones() * 3 / 2 / 5);
     for (int epoch = 0; epoch < 6; epoch++) {
       report(next(epoch < 5 ? fifth : 60), 10_000);
     }
+    assertThat(cluster.proxies.get(1).service().status().percentFull()).isBetween(67, 100);
     cluster.proxies.get(0).crash();
     for (int epoch = 0; epoch < 12; epoch++) {
       if (epoch == 3) {

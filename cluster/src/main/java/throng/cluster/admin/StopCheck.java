@@ -59,6 +59,7 @@ public final class StopCheck {
     (gateway ? List.of(leaving) : holders(status))
         .stream().filter(member -> !isSound(member)).map(Member::describe).forEach(obstacles::add);
     TopologyRules.whyNeeded(leaving.node(), nodes, ready).ifPresent(obstacles::add);
+    obstacles.addAll(RoomCheck.obstacles(status, leaving.node()));
     return obstacles;
   }
 

@@ -52,6 +52,18 @@ class UpgradeTest {
     assertThat(obstacles("proxy-1")).isEmpty();
   }
 
+  /** One of three leaves each of the others half as much again. */
+  @Test
+  void noProxyMayStopIfAnotherLacksTheMemoryForItsShards() {
+    put(Member.answered(node("proxy-2"), status(false).withPercentFull(60)));
+    assertThat(obstacles("proxy-1")).isEmpty();
+
+    put(Member.answered(node("proxy-2"), status(false).withPercentFull(70)));
+    assertThat(obstacles("proxy-1")).singleElement().asString().matches("proxy-2 would be at 10.% .*");
+    assertThat(obstacles("proxy-2")).isEmpty();
+    assertThat(obstacles("storage-1")).isEmpty();
+  }
+
   @Test
   void aDrainedProxyMayStopButNoSecondOfThree() {
     drain("proxy-2", true);
@@ -82,7 +94,7 @@ class UpgradeTest {
         Member.answered(
             node("proxy-3"),
             new NodeStatus(
-                true, false, 0, 1, false, List.of(), List.of(), "0.0.1", version, version)));
+                true, false, 0, 1, false, List.of(), List.of(), "0.0.1", version, version, 0)));
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> UpgradeAdmin.requireUpgraded(List.copyOf(members.values())))

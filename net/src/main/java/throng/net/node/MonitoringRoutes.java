@@ -91,7 +91,8 @@ final class MonitoringRoutes {
         own.notes(),
         own.release(),
         own.newestVersion(),
-        versions.clusterVersion());
+        versions.clusterVersion(),
+        own.percentFull());
   }
 
   private Response readiness(Request request) {

@@ -20,6 +20,7 @@ import throng.net.rpc.RpcMethod;
  * @param release the one that it runs
  * @param newestVersion the highest cluster version that its release knows
  * @param clusterVersion the one that it writes by
+ * @param percentFull how near a proxy is to the nearest of its limits of memory; otherwise 0
  */
 public record NodeStatus(
     boolean ready,
@@ -31,7 +32,8 @@ public record NodeStatus(
     List<String> notes,
     String release,
     int newestVersion,
-    int clusterVersion) {
+    int clusterVersion,
+    int percentFull) {
   /** How the problem of a certificate that is about to expire begins. */
   public static final String RENEWAL = "its certificate must be renewed by ";
 
@@ -71,6 +73,22 @@ public record NodeStatus(
         notes,
         Build.RELEASE,
         Build.newestVersion(),
-        CatalogPart.CLUSTER_VERSION.absent());
+        CatalogPart.CLUSTER_VERSION.absent(),
+        0);
+  }
+
+  public NodeStatus withPercentFull(int percent) {
+    return new NodeStatus(
+        ready,
+        leader,
+        newest,
+        catalog,
+        drained,
+        problems,
+        notes,
+        release,
+        newestVersion,
+        clusterVersion,
+        percent);
   }
 }

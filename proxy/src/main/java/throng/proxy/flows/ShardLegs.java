@@ -1,20 +1,23 @@
 package throng.proxy.flows;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.netty.util.AbstractReferenceCounted;
+import io.netty.util.ReferenceCounted;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import io.netty.util.AbstractReferenceCounted;
-import io.netty.util.ReferenceCounted;
-import throng.proxy.memory.PairRun;
 import throng.cloak.flows.BlindSpell;
 import throng.cloak.flows.FlowTally;
 import throng.model.Epochs;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.ZoneTree;
+import throng.proxy.memory.PairRun;
 
-/** One shard's logged legs, as of one table. It never changes, so any thread may count it while it is retained. */
+/**
+ * One shard's logged legs, as of one table. It never changes, so any thread may count it while it
+ * is retained.
+ */
 public final class ShardLegs extends AbstractReferenceCounted {
   private final long sinceMillis;
   private final long throughMillis;

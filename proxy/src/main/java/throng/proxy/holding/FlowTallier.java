@@ -54,8 +54,7 @@ final class FlowTallier {
     for (int shard : request.shards()) {
       Optional<ShardLegs> kept = tables.retainLegs(shard);
       kept.ifPresent(retained::add);
-      kept
-          .filter(log -> log.throughMillis() >= closing.closesMillis())
+      kept.filter(log -> log.throughMillis() >= closing.closesMillis())
           .filter(log -> log.keeps(closing.period()))
           .ifPresentOrElse(log -> logs.put(shard, log), () -> lacking.add(shard));
     }
@@ -69,8 +68,9 @@ final class FlowTallier {
       recent.put(work, parts);
       loop.schedule(KEEP_MILLIS, () -> recent.invalidate(work));
     }
-    return parts.whenComplete((all, failure) -> retained.forEach(ShardLegs::release)).thenApply(
-        all -> all.get(request.part()).page(request.from(), FlowProtocol.PAGE_BYTES));
+    return parts
+        .whenComplete((all, failure) -> retained.forEach(ShardLegs::release))
+        .thenApply(all -> all.get(request.part()).page(request.from(), FlowProtocol.PAGE_BYTES));
   }
 
   private static List<Legs> count(Work work, FlowSchedule schedule, Map<Integer, ShardLegs> logs) {

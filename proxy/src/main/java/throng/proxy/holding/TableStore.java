@@ -17,7 +17,10 @@ import throng.proxy.phones.TableSize;
 final class TableStore {
   private final @Nullable TableRef[] tables = new TableRef[Shards.COUNT];
 
-  /** What each shard's visits take of the heap. While a table is being made, what its last one's did. */
+  /**
+   * What each shard's visits take of the heap. While a table is being made, what its last one's
+   * did.
+   */
   private final long[] visitorBytes = new long[Shards.COUNT];
 
   /** Each shard's newest table that has been made. It may have been freed since. */
@@ -86,7 +89,10 @@ final class TableStore {
 
   /** With what flows keep on the heap, which shares their allowance. */
   long visitorBytes() {
-    return IntStream.range(0, Shards.COUNT).mapToLong(shard -> visitorBytes[shard] + keptLegs(shard).map(ShardLegs::heapBytes).orElse(0L)).sum();
+    return IntStream.range(0, Shards.COUNT)
+        .mapToLong(
+            shard -> visitorBytes[shard] + keptLegs(shard).map(ShardLegs::heapBytes).orElse(0L))
+        .sum();
   }
 
   long flowBytes(int shard) {

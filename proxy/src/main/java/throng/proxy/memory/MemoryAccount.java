@@ -144,7 +144,7 @@ public final class MemoryAccount {
   }
 
   public long mostForTables() {
-    return limit / 16 * 9 - visitors();
+    return limit / 16 * 10 - visitors();
   }
 
   /**
@@ -152,7 +152,8 @@ public final class MemoryAccount {
    * long grace or a ledger that is down needs that much.
    */
   public long roomForRows() {
-    double tally = (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
+    double tally =
+        (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
     return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, limit / 4, limit / 2);
   }
 
@@ -205,13 +206,21 @@ public final class MemoryAccount {
     return holdsLogs;
   }
 
+  /** As of the last tables that were made. */
+  public double visitorsFullness() {
+    return visitorsFullness(keptOnHeap);
+  }
+
   /** How full the room for visitors and flows is, if they keep so much on the heap. */
   public double visitorsFullness(long onHeap) {
-    return Math.max((double) onHeap / (double) mostForVisitors(), (double) bytes(Use.VISITORS) / (double) mostForLogs());
+    return Math.max(
+        (double) onHeap / (double) mostForVisitors(),
+        (double) bytes(Use.VISITORS) / (double) mostForLogs());
   }
 
   /**
-   * What named places' visitors and flows may keep on the heap, which is a quarter of that. Another proxy's loss brings more.
+   * What named places' visitors and flows may keep on the heap, which is a quarter of that. Another
+   * proxy's loss brings more.
    */
   long mostForVisitors() {
     return heapBytes / 4;

@@ -118,7 +118,8 @@ public final class PairRun {
     /** For up to so many pairs. With no pool, they stay on the heap. */
     public Builder(@Nullable BufferPool pool, int most) {
       pooled = pool != null && takes(pool, most) ? new Pooled(pool) : null;
-      buffer = new long[pooled == null && pool != null ? 2 * most : Math.min(2 * most, LEAST_POOLED)];
+      buffer =
+          new long[pooled == null && pool != null ? 2 * most : Math.min(2 * most, LEAST_POOLED)];
     }
 
     public void add(long phone, long record) {

@@ -79,7 +79,8 @@ final class FlowSweep {
       int shard,
       PhoneTable table,
       PhoneEntries entries,
-      PendingReports pending, BufferPool pool) {
+      PendingReports pending,
+      BufferPool pool) {
     PositionRule positions = context.positions();
     flows.follow(
         new ShardFlows.Epoch(
@@ -92,7 +93,8 @@ final class FlowSweep {
             context.geography().flows(),
             (longitude, latitude) ->
                 positions.cellOf(Halves.pack((int) latitude, (int) longitude))),
-        table.visits(), pool,
+        table.visits(),
+        pool,
         rule -> {
           pending.writeAll();
           sweep(rule, context, table.tick(), entries);

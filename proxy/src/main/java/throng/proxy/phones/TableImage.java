@@ -99,7 +99,11 @@ public record TableImage(
       }
     }
     entries.setFlows(flows.isEmpty() ? null : FlowSweep.of(flows, pool));
-    PhoneTable table = PhoneTable.of(pool, entries, new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits.borrow()));
+    PhoneTable table =
+        PhoneTable.of(
+            pool,
+            entries,
+            new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits.borrow()));
     free();
     return table;
   }

@@ -14,7 +14,9 @@ import throng.proxy.memory.PairRun;
  * A shard's {@link VisitorRecord} for each phone and place, as far back as the ladder reaches. It
  * never changes. As in a log-structured merge tree, changes go into a new sorted run, and runs of
  * like size are merged: the next log shares the large runs, and a change is copied a few times in
- * all. A run is pairs of longs, phone and record, by phone and place; so a record takes 16 bytes. Merging waits until the epoch is decided, so no tally pays for it, and only one shard at a time has a run twice.
+ * all. A run is pairs of longs, phone and record, by phone and place; so a record takes 16 bytes.
+ * Merging waits until the epoch is decided, so no tally pays for it, and only one shard at a time
+ * has a run twice.
  */
 final class VisitorLog {
   private static final long NO_SLOT = Long.MIN_VALUE;
@@ -145,7 +147,8 @@ final class VisitorLog {
 
   /** On the heap. */
   VisitorLog onlyPresent() {
-    PairRun.Builder present = new PairRun.Builder(null, runs.stream().mapToInt(PairRun::size).sum());
+    PairRun.Builder present =
+        new PairRun.Builder(null, runs.stream().mapToInt(PairRun::size).sum());
     forEach(
         (phone, record) -> {
           if (VisitorRecord.isPresent(record)) {
@@ -190,7 +193,9 @@ final class VisitorLog {
       long phone = newer.phone(at);
       long record = newer.record(at);
       int place = VisitorRecord.place(record);
-      for (int order; old < older.size() && (order = compare(older, old, phone, place)) <= 0; old++) {
+      for (int order;
+          old < older.size() && (order = compare(older, old, phone, place)) <= 0;
+          old++) {
         if (order < 0) {
           addRecent(older.phone(old), older.record(old), oldestSlot, both);
         }

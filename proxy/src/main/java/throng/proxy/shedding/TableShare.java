@@ -22,6 +22,7 @@ final class TableShare {
   private boolean drops;
   private int share = Shedding.ALL;
   private double lastOfATable;
+  private long lastPhones;
   private int lastAdmitted = Shedding.ALL;
 
   TableShare(long mostPhones) {
@@ -39,6 +40,11 @@ final class TableShare {
     return share;
   }
 
+  /** It is 1 at the limit. */
+  double fullness() {
+    return (double) lastPhones / (double) mostPhones.getAsLong();
+  }
+
   /**
    * Whether shed phones must leave the tables. Once some have, it stays so while any are shed, or
    * the tables would no longer tell how many phones there are.
@@ -54,8 +60,10 @@ final class TableShare {
   void observe(long phones, int tables, int admitted) {
     double kept = lastOfATable * tables * Math.min(1, (double) admitted / lastAdmitted);
     double growth = lastOfATable == 0 ? 0 : Math.max(0, phones - kept);
-    double fullness = Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones.getAsLong();
+    double fullness =
+        Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones.getAsLong();
     lastOfATable = (double) phones / Math.max(1, tables);
+    lastPhones = phones;
     lastAdmitted = admitted;
     drops = admitted < Shedding.ALL || phones + growth > (double) mostKept.getAsLong();
     if (fullness > 1) {

@@ -30,7 +30,8 @@ class LegLogTest {
     }
 
     for (long phone = -1; phone <= 20_000; phone++) {
-      assertThat(log.of(phone).toLongArray()).containsExactlyInAnyOrder(Longs.toArray(legs.get(phone)));
+      assertThat(log.of(phone).toLongArray())
+          .containsExactlyInAnyOrder(Longs.toArray(legs.get(phone)));
     }
     assertThat(pool.usedBytes()).isBetween(15L * legs.size(), 18L * legs.size());
     log.runs().forEach(PairRun::release);

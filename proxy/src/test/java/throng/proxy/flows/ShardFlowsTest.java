@@ -53,7 +53,8 @@ class ShardFlowsTest {
               false,
               schedule,
               (x, y) -> grid.cellAt((int) x, (int) y)),
-          Visits.NONE, new BufferPool(Runnable::run),
+          Visits.NONE,
+          new BufferPool(Runnable::run),
           rule -> {
             rule.load(kept[0], kept[1]);
             rule.see(PHONE, fix);

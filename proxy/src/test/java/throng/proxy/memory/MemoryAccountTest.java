@@ -16,7 +16,7 @@ class MemoryAccountTest {
   void theLimitsAreThoseOfTheManual() {
     assertThat(account.reports()).isEqualTo(HEAP / 300);
     assertThat((double) account.phones() / (double) account.reports()).isBetween(1.16, 1.17);
-    assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.44, 1.45);
+    assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.6, 1.62);
     assertThat(account.mostForVisitors()).isEqualTo(HEAP / 4);
   }
 

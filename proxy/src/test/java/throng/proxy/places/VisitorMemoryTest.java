@@ -1,11 +1,14 @@
 package throng.proxy.places;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.proxy.places.VisitsTest.place;
 import static throng.proxy.places.VisitsTest.units;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Epochs;
 import throng.model.Role;
 import throng.net.rpc.Frames;
+import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.MemoryAccount;
 
 class VisitorMemoryTest {
@@ -28,6 +32,43 @@ class VisitorMemoryTest {
     assertThat(Arrays.stream(VisitsTest.parts(visits))).allMatch(part -> part.length < 1 << 20);
     Watched copy = VisitsTest.copyOf(visits);
     assertThat(Arrays.deepEquals(VisitsTest.parts(copy), VisitsTest.parts(visits))).isTrue();
+  }
+
+  /** An epoch is a quarter of an hour on, so old records are dropped too. */
+  @Test
+  void visitorsBesideTheHeapAreTheSameAndGiveTheirMemoryBack() {
+    BufferPool pool = new BufferPool(Runnable::run);
+    PlaceIndex index = row();
+    Random random = new Random(1);
+    Watched onHeap = Watched.NONE;
+    Watched pooled = Watched.NONE;
+    for (long epoch = 29; epoch < 30 * 360; epoch += 90) {
+      Watched.Step step = onHeap.step(epoch, index, 0);
+      Watched.Step twin = pooled.step(epoch, index, 0);
+      for (long phone : random.longs(1500, 0, 50_000).distinct().toArray()) {
+        int longitude = units(random.nextInt(1, 4) * APART_METRES + 100);
+        step.see(phone, longitude, 0, false, true);
+        twin.see(phone, longitude, 0, false, true);
+      }
+      Visits lent = pooled.visits().share();
+      byte[][] partsBefore = VisitsTest.parts(pooled);
+      Visits before = pooled.visits();
+      onHeap = step.finish();
+      pooled = twin.finish();
+      assertThat(pooled.tally().encode()).isEqualTo(onHeap.tally().encode());
+      pooled.visits().keep(pool);
+      before.release();
+
+      assertThat(Arrays.deepEquals(VisitsTest.parts(pooled), VisitsTest.parts(onHeap))).isTrue();
+      assertThat(Arrays.deepEquals(VisitsTest.parts(new Watched(lent, Map.of())), partsBefore))
+          .isTrue();
+      lent.release();
+    }
+
+    assertThat(pool.usedBytes()).isCloseTo(pooled.visitorBytes(), withinPercentage(10));
+    assertThat(pooled.visits().heapBytes()).isLessThan(pooled.visitorBytes() / 10);
+    pooled.visits().release();
+    assertThat(pool.usedBytes()).isZero();
   }
 
   @Test
