@@ -152,9 +152,8 @@ public final class MemoryAccount {
    * long grace or a ledger that is down needs that much.
    */
   public long roomForRows() {
-    double tally =
-        (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
-    return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, limit / 4, limit / 2);
+    double tally = (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
+    return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, leastForRows(), limit / 2);
   }
 
   /** How many reports an epoch may have, if so many epochs' rows are held at once. */
@@ -245,6 +244,6 @@ public final class MemoryAccount {
 
   /** Tables shrink only in a scan, and an epoch without rows has none. So rows always have this. */
   private long leastForRows() {
-    return limit / 5;
+    return limit / 4;
   }
 }

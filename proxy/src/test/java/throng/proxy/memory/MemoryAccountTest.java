@@ -14,9 +14,9 @@ class MemoryAccountTest {
 
   @Test
   void theLimitsAreThoseOfTheManual() {
-    assertThat(account.reports()).isEqualTo(HEAP / 300);
-    assertThat((double) account.phones() / (double) account.reports()).isBetween(1.16, 1.17);
-    assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.6, 1.62);
+    assertThat(account.reports()).isEqualTo(HEAP / 240);
+    assertThat((double) account.phones() / (double) account.reports()).isBetween(0.86, 0.87);
+    assertThat((double) account.keptPhones() / (double) account.phones()).isBetween(1.72, 1.73);
     assertThat(account.mostForVisitors()).isEqualTo(HEAP / 4);
   }
 
