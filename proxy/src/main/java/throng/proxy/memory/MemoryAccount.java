@@ -200,6 +200,11 @@ public final class MemoryAccount {
     scans.note(phones, scanBytes);
   }
 
+  /** Notes that a table has come from another proxy. */
+  public void copied() {
+    scans.noteCopy();
+  }
+
   /** Whether the long logs of visitors and legs are here. Otherwise the heap has more room. */
   public boolean holdsLogs() {
     return holdsLogs;

@@ -26,14 +26,16 @@ final class ScanCosts {
     bytes += theirBytes;
   }
 
-  /**
-   * A lost proxy's tables are up to half of those here, and may have to be settled in full. So only
-   * the other half goes by what was measured.
-   */
+  /** A table that is copied is first settled in full, which says nothing about its phones. */
+  synchronized void noteCopy() {
+    if (recent.isEmpty()) {
+      add(0);
+    }
+  }
+
   synchronized void endEpoch() {
     if (phones > 0) {
-      recent.add(Math.min(worst, (double) bytes / (double) phones));
-      each = (worst + Collections.min(recent)) / 2;
+      add((double) bytes / (double) phones);
     }
     phones = 0;
     bytes = 0;
@@ -42,5 +44,14 @@ final class ScanCosts {
   /** What to allow each phone. */
   double bytesAPhone() {
     return each;
+  }
+
+  /**
+   * A lost proxy's tables are up to half of those here, and may have to be settled in full. So only
+   * the other half goes by what was measured.
+   */
+  private void add(double measured) {
+    recent.add(Math.min(worst, measured));
+    each = (worst + Collections.min(recent)) / 2;
   }
 }

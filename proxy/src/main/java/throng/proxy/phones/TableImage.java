@@ -105,6 +105,7 @@ public record TableImage(
             entries,
             new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits.borrow()));
     free();
+    pool.account().copied();
     return table;
   }
 

@@ -22,6 +22,13 @@ class ScanCostsTest {
     assertThat(after(200)).isEqualTo(80);
   }
 
+  @Test
+  void aProxyThatReturnsDoesNotGoByItsFirstScans() {
+    costs.noteCopy();
+
+    assertThat(after(80)).isEqualTo(40);
+  }
+
   private double after(int bytesAPhone) {
     costs.note(1000, 1000L * bytesAPhone);
     costs.endEpoch();
