@@ -1,14 +1,12 @@
-# core-76: after a site's loss, phones at rest are shed with room to spare
-
-**Open.**
+# core-76: after a site's loss, phones at rest were shed with room to spare
 
 **Found by** [a run of 500 million network phones](where-the-time-goes.md) on 15 proxies, once. After a site's second loss a proxy's tables reached their limit, and the count fell by 13%.
 
-**Cause.** The limit allows every phone an undo log, which is over half of its 168 bytes. A network's phones are mostly at rest and silent, and take none. So they are shed when the tables fill a third of [the account](one-account-of-memory.md).
+**Cause.** The limit allowed every phone an undo log, which was over half of its 168 bytes. A network's phones are mostly at rest and silent, and take none. So they were shed when the tables filled a third of [the account](one-account-of-memory.md).
 We did not find out why the first loss fitted and the second did not.
 
-**What has changed.** The count no longer stays short for a carry, since [shed phones are kept](bug-core-80-a-restart-drops-carried-phones.md) while the tables have room. That was not run at this size.
+**Fix.** [The limit follows what scans have lately taken](most-of-the-machine.md#what-a-scan-is-allowed). A proxy of 32 GB carries up to 140 million such phones, where it carried 60. That was not run at the size that showed the bug.
 
-**What is left to try.** Take the limit from what scans have lately needed. That is now safe, since a tally that does not fit is shed.
+**Cost.** If such phones all move or report at once, that epoch's tally may not fit. It is then made again with half of them.
 
-**Test.** `OutOfRoomTest.phonesAtRestAreNotShedWhileTheyFit`, marked.
+**Test.** `OutOfRoomTest.phonesAtRestAreNotShedWhileTheyFit`, and `ScanCostsTest`.

@@ -46,9 +46,9 @@ class FullProxiesIT {
   private static final double HELD = 7.0 / 15;
 
   /** The manual's limits, for the whole cluster. */
-  private static final double MOST_REPORTS = (HEAP_MEGABYTES << 20) / 500.0 / HELD;
+  private static final double MOST_REPORTS = (HEAP_MEGABYTES << 20) / 240.0 / HELD;
 
-  private static final double MOST_PHONES = 1.75 * MOST_REPORTS;
+  private static final double MOST_PHONES = (HEAP_MEGABYTES << 20) / 280.0 / HELD;
 
   @TempDir Path home;
   private Installed throng;
@@ -56,7 +56,9 @@ class FullProxiesIT {
   private final AtomicLongMap<Long> counted = AtomicLongMap.create();
   private final Random random = new Random(SEED);
   private final int phones = (int) (MOST_PHONES * random.nextDouble(0.8, 0.95));
-  private final int strangersAnEpoch = (int) (MOST_REPORTS * random.nextDouble(2, 2.5));
+
+  /** They come while that proxy holds every report. */
+  private final int strangersAnEpoch = (int) (MOST_REPORTS * HELD * random.nextDouble(2.1, 2.6));
 
   private volatile boolean changingIds;
   private volatile boolean ended;

@@ -59,7 +59,10 @@ class UpgradeTest {
     assertThat(obstacles("proxy-1")).isEmpty();
 
     put(Member.answered(node("proxy-2"), status(false).withPercentFull(70)));
-    assertThat(obstacles("proxy-1")).singleElement().asString().matches("proxy-2 would be at 10.% .*");
+    assertThat(obstacles("proxy-1"))
+        .singleElement()
+        .asString()
+        .matches("proxy-2 would be at 10.% .*");
     assertThat(obstacles("proxy-2")).isEmpty();
     assertThat(obstacles("storage-1")).isEmpty();
   }

@@ -152,7 +152,8 @@ public final class MemoryAccount {
    * long grace or a ledger that is down needs that much.
    */
   public long roomForRows() {
-    double tally = (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
+    double tally =
+        (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
     return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, leastForRows(), limit / 2);
   }
 

@@ -55,13 +55,15 @@ final class TableShare {
 
   /**
    * Learns how many phones some tables of an epoch hold, which admitted this share. Tables that it
-   * has taken over from another proxy are no growth that will go on, and those that it has given up may have been small.
+   * has taken over from another proxy are no growth that will go on, and those that it has given up
+   * may have been small.
    */
   void observe(long phones, int tables, int admitted) {
     double more = Math.max(1, (double) tables / Math.max(1, lastTables));
     double kept = (double) lastPhones * more * Math.min(1, (double) admitted / lastAdmitted);
     double growth = lastPhones == 0 ? 0 : Math.max(0, phones - kept);
-    double fullness = Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones.getAsLong();
+    double fullness =
+        Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones.getAsLong();
     lastTables = tables;
     lastPhones = phones;
     lastAdmitted = admitted;
