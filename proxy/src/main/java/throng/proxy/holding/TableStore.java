@@ -95,6 +95,10 @@ final class TableStore {
         .sum();
   }
 
+  boolean haveFlows() {
+    return IntStream.range(0, Shards.COUNT).anyMatch(shard -> keptLegs(shard).isPresent());
+  }
+
   long flowBytes(int shard) {
     return keptLegs(shard).map(ShardLegs::bytes).orElse(0L);
   }

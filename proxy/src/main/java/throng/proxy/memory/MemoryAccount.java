@@ -24,6 +24,9 @@ public final class MemoryAccount {
    */
   public static final int SCAN_BYTES_A_PHONE = 80;
 
+  /** Its stay and its pause. */
+  private static final int FLOW_BYTES_A_PHONE = 2 * Long.BYTES;
+
   /** A scan's link from one row of a phone to the next. */
   public static final int SCAN_BYTES_A_ROW = Long.BYTES;
 
@@ -91,6 +94,7 @@ public final class MemoryAccount {
   private final ScanCosts scans = new ScanCosts(SCAN_BYTES_A_PHONE);
   private final AtomicLong addedToHeap = new AtomicLong();
   private volatile long keptOnHeap;
+  private volatile int entryBytes = TABLE_BYTES_A_PHONE;
   private final Map<Use, AtomicLong> bytes =
       Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Use.class), use -> new AtomicLong()));
   private final AtomicLong total = new AtomicLong();
@@ -134,7 +138,7 @@ public final class MemoryAccount {
     boolean ofRows = claim == Claim.REPORTS || claim == Claim.PARCELS;
     long keptForRows = ofRows ? 0 : Math.max(0, leastForRows() - bytes(Use.ROWS));
     boolean harmless =
-        claim == Claim.EARLY_SCAN && bytes(Use.TABLES) <= phones() * TABLE_BYTES_A_PHONE;
+        claim == Claim.EARLY_SCAN && bytes(Use.TABLES) <= phones() * entryBytes;
     return bytes() + keptForRows + more <= most(harmless ? Claim.JOURNAL : claim);
   }
 
@@ -153,7 +157,7 @@ public final class MemoryAccount {
    */
   public long roomForRows() {
     double tally =
-        (double) bytes(Use.TABLES) * bytesAPhone() / TABLE_BYTES_A_PHONE + (double) visitors();
+        (double) bytes(Use.TABLES) * bytesAPhone() / entryBytes + (double) visitors();
     return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, leastForRows(), limit / 2);
   }
 
@@ -164,11 +168,12 @@ public final class MemoryAccount {
 
   /** How many phones its tables may have, if all beyond {@link #phones} are shed and only kept. */
   public long keptPhones() {
-    return mostForTables() / (TABLE_BYTES_A_PHONE + Long.BYTES);
+    return mostForTables() / (entryBytes + Long.BYTES);
   }
 
   /** Notes that an epoch's tables are made, and what their visitors and flows keep on the heap. */
-  public void tablesMade(long onHeap) {
+  public void tablesMade(long onHeap, boolean withFlows) {
+    entryBytes = TABLE_BYTES_A_PHONE + (withFlows ? FLOW_BYTES_A_PHONE : 0);
     keptOnHeap = onHeap;
     scans.endEpoch();
   }
@@ -241,7 +246,7 @@ public final class MemoryAccount {
   }
 
   private double bytesAPhone() {
-    return TABLE_BYTES_A_PHONE + scans.bytesAPhone();
+    return entryBytes + scans.bytesAPhone();
   }
 
   private long most(Claim claim) {

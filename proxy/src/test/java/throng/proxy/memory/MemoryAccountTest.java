@@ -21,6 +21,17 @@ class MemoryAccountTest {
   }
 
   @Test
+  void visitorsAndFlowsLeaveRoomForFewerPhones() {
+    account.tablesMade(0, /* withFlows= */ true);
+    account.add(Use.VISITORS, account.limit() / 5);
+
+    assertThat(account.visitorsFullness()).isEqualTo(1);
+    account.add(Use.TABLES, account.phones() * 88);
+    assertThat(account.fits(Claim.TALLY, account.phones() * 80)).isTrue();
+    assertThat(account.fits(Claim.TALLY, account.phones() * 81)).isFalse();
+  }
+
+  @Test
   void aLongGracesRowsFitBesideTheTables() {
     account.add(Use.TABLES, HEAP / 500 * 80);
 
@@ -46,7 +57,7 @@ class MemoryAccountTest {
     account.addToHeap(HEAP / 5);
     assertThat(account.fitsHeap()).isTrue();
 
-    account.tablesMade(HEAP / 4);
+    account.tablesMade(HEAP / 4, /* withFlows= */ false);
     assertThat(account.fitsHeap()).isFalse();
   }
 }
