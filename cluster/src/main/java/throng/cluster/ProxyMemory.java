@@ -13,8 +13,11 @@ import java.util.regex.Pattern;
 final class ProxyMemory {
   private static final int HEAP_PART = 5;
 
-  /** A large catalog needs this, whatever the load. */
-  private static final long LEAST_HEAP_BYTES = 1L << 30;
+  /** A country's cells and a large catalog need this, whatever the load. */
+  private static final long FIXED_HEAP_BYTES = 2L << 30;
+
+  /** What grows with the load needs this part of the memory. */
+  private static final int GROWING_HEAP_PART = 8;
 
   /** For the system, and the JVM's code, threads and collector. */
   private static final int SPARE_PART = 12;
@@ -46,7 +49,7 @@ final class ProxyMemory {
   /** What each of so many proxies has of the machine of a local cluster. */
   static long localShare(long machineBytes, int proxies) {
     long share = (long) (LOCAL_SHARE * (double) machineBytes / proxies);
-    return Math.max(share, Math.min(machineBytes, 2 * LEAST_HEAP_BYTES));
+    return Math.max(share, Math.min(machineBytes, FIXED_HEAP_BYTES));
   }
 
   /** Beside a heap that the operator has sized, the JVM allows as much again. */
@@ -54,7 +57,8 @@ final class ProxyMemory {
     if (heapIsGiven) {
       return List.of("-XX:MaxRAMPercentage=50");
     }
-    long heap = Math.max(bytes / HEAP_PART, Math.min(bytes / 2, LEAST_HEAP_BYTES));
+    long needed = Math.min(bytes / 2, FIXED_HEAP_BYTES + bytes / GROWING_HEAP_PART);
+    long heap = Math.max(bytes / HEAP_PART, needed);
     long spare = Math.max(bytes / SPARE_PART, LEAST_SPARE_BYTES);
     return List.of(
         "-XX:MaxRAM=" + bytes,

@@ -11,7 +11,7 @@ class ProxyMemoryTest {
   private static final long GB = 1L << 30;
 
   @ParameterizedTest
-  @ValueSource(longs = {3, 8, 32, 125, 1024})
+  @ValueSource(longs = {8, 16, 32, 125, 1024})
   void aProxyTakesMostOfItsMachineAndLeavesSome(long gigabytes) {
     long machine = gigabytes * GB;
     List<String> options = new ProxyMemory(machine, List.of("-Dthrong.x=-Xmx1g")).options();

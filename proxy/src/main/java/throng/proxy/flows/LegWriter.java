@@ -90,7 +90,7 @@ final class LegWriter {
   }
 
   /** With the new legs, and without the days that are no longer needed. */
-  ShardLegs finish(long otherBytes, List<BlindSpell> blind, BufferPool pool) {
+  ShardLegs finish(ShardLegs.OtherBytes otherBytes, List<BlindSpell> blind, BufferPool pool) {
     long slot = LegRecord.slot(now());
     long oldest = schedule.dayAt(slot - FlowSchedule.KEPT_SLOTS).calendar().fromSlot();
     Map<Long, LegLog> days = new TreeMap<>(before.days().tailMap(oldest));

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.cloak.flows.BlindSpell;
+import throng.proxy.flows.ShardLegs.OtherBytes;
 import throng.proxy.memory.BufferPool;
 import throng.proxy.memory.PairRun;
 import throng.proxy.places.Visits;
@@ -28,7 +29,8 @@ public final class ShardFlows {
   private static final long SHORT_AGAIN_MILLIS = 3_600_000;
 
   private final OpenVisits open = new OpenVisits();
-  private final AbsentPhones absent = new AbsentPhones();
+  private final BufferPool pool;
+  private final AbsentPhones absent;
   private ShardLegs legs;
 
   /** Null until an epoch has had sightings. */
@@ -65,13 +67,21 @@ public final class ShardFlows {
       LongBinaryOperator cells) {}
 
   /** Begins with an epoch that starts at some time. */
-  public ShardFlows(long sinceMillis) {
-    legs = new ShardLegs(sinceMillis, sinceMillis, Map.of(), 0, List.of());
+  public ShardFlows(long sinceMillis, BufferPool pool) {
+    this.pool = pool;
+    absent = new AbsentPhones(pool);
+    legs = new ShardLegs(sinceMillis, sinceMillis, Map.of(), otherBytes(), List.of());
     sweptMillis = sinceMillis - StayRule.SWEEP_MILLIS;
   }
 
   public ShardLegs legs() {
     return legs;
+  }
+
+  /** Gives its memory back. Legs that are retained stay. */
+  public void free() {
+    legs.release();
+    absent.free();
   }
 
   public AbsentPhones absent() {
@@ -95,7 +105,7 @@ public final class ShardFlows {
   }
 
   /** Takes the next table's visits, and once a minute has {@code sweep} go through its phones. */
-  public void follow(Epoch epoch, Visits visits, BufferPool pool, Consumer<StayRule> sweep) {
+  public void follow(Epoch epoch, Visits visits, Consumer<StayRule> sweep) {
     FlowSchedule schedule = epoch.schedule;
     LegWriter writer = new LegWriter(legs, schedule, epoch.millis, epoch.carryMillis);
     if (trails == null && epoch.hasSightings) {
@@ -114,12 +124,13 @@ public final class ShardFlows {
     if (minute != sweptMinute) {
       StayRule rule = rule(epoch, writer);
       if (minute / FORGETS_EVERY_MINUTES != sweptMinute / FORGETS_EVERY_MINUTES) {
-        absent.forget(rule);
+        absent.forget(rule::isForgotten);
         if (known != null) {
           known.tidy((FORGETS_EVERY_MINUTES + 2L) * StayRule.SWEEP_MILLIS, schedule, writer);
         }
       }
       sweep.accept(rule);
+      absent.trim();
       sweptMillis = epoch.millis + epoch.lengthMillis / 2;
     }
     ShardLegs before = legs;
@@ -152,8 +163,8 @@ public final class ShardFlows {
         });
   }
 
-  private long otherBytes() {
-    return (trails == null ? open.heapBytes() : trails.heapBytes()) + absent.heapBytes();
+  private OtherBytes otherBytes() {
+    return new OtherBytes(trails == null ? open.heapBytes() : trails.heapBytes(), absent.bytes());
   }
 
   /** The shards' minutes begin at different times, so that each epoch has as much to sweep. */
@@ -185,10 +196,10 @@ public final class ShardFlows {
             });
   }
 
-  public static ShardFlows read(PrimitiveIterator.OfLong in) {
+  public static ShardFlows read(PrimitiveIterator.OfLong in, BufferPool pool) {
     long sinceMillis = in.nextLong();
     long throughMillis = in.nextLong();
-    ShardFlows flows = new ShardFlows(sinceMillis);
+    ShardFlows flows = new ShardFlows(sinceMillis, pool);
     flows.sweptMillis = in.nextLong();
     flows.visitorBytes = in.nextLong();
     flows.open.read(in);

@@ -21,17 +21,20 @@ import throng.proxy.memory.PairRun;
 public final class ShardLegs extends AbstractReferenceCounted {
   private final long sinceMillis;
   private final long throughMillis;
-  private final long otherBytes;
+  private final OtherBytes otherBytes;
   private final List<BlindSpell> blind;
 
   /** By the day's first slot. */
   private final ImmutableSortedMap<Long, LegLog> days;
 
+  /** What the shard's flows take besides their legs. Trails are on the heap. */
+  record OtherBytes(long trails, long absent) {}
+
   ShardLegs(
       long sinceMillis,
       long throughMillis,
       Map<Long, LegLog> days,
-      long otherBytes,
+      OtherBytes otherBytes,
       List<BlindSpell> blind) {
     this.blind = blind;
     this.otherBytes = otherBytes;
@@ -79,12 +82,12 @@ public final class ShardLegs extends AbstractReferenceCounted {
 
   /** With the shard's trails and absent phones. */
   public long bytes() {
-    return otherBytes + runs().mapToLong(PairRun::bytes).sum();
+    return otherBytes.trails + otherBytes.absent + runs().mapToLong(PairRun::bytes).sum();
   }
 
   /** The part of that which is on the heap. */
   public long heapBytes() {
-    return otherBytes + runs().mapToLong(PairRun::heapBytes).sum();
+    return otherBytes.trails + runs().mapToLong(PairRun::heapBytes).sum();
   }
 
   @Override

@@ -2,6 +2,7 @@ package throng.proxy.memory;
 
 import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.util.EnumSet;
 import java.util.Map;
@@ -40,6 +41,9 @@ public final class MemoryAccount {
 
     /** The logs of named places' visitors and of flows' legs. */
     VISITORS,
+
+    /** Flows' stays of phones that have left the tables. */
+    ABSENT,
 
     /** Undo logs, links between rows, and changes of tallies. */
     SCANS,
@@ -137,8 +141,7 @@ public final class MemoryAccount {
   public boolean fits(Claim claim, long more) {
     boolean ofRows = claim == Claim.REPORTS || claim == Claim.PARCELS;
     long keptForRows = ofRows ? 0 : Math.max(0, leastForRows() - bytes(Use.ROWS));
-    boolean harmless =
-        claim == Claim.EARLY_SCAN && bytes(Use.TABLES) <= phones() * entryBytes;
+    boolean harmless = claim == Claim.EARLY_SCAN && bytes(Use.TABLES) <= phones() * entryBytes;
     return bytes() + keptForRows + more <= most(harmless ? Claim.JOURNAL : claim);
   }
 
@@ -156,9 +159,7 @@ public final class MemoryAccount {
    * long grace or a ledger that is down needs that much.
    */
   public long roomForRows() {
-    double tally =
-        (double) bytes(Use.TABLES) * bytesAPhone() / entryBytes + (double) visitors();
-    return Longs.constrainToRange(most(Claim.TALLY) - (long) tally, leastForRows(), limit / 2);
+    return Longs.constrainToRange(leftByATally(), leastForRows(), limit / 2);
   }
 
   /** How many reports an epoch may have, if so many epochs' rows are held at once. */
@@ -223,9 +224,10 @@ public final class MemoryAccount {
 
   /** How full the room for visitors and flows is, if they keep so much on the heap. */
   public double visitorsFullness(long onHeap) {
-    return Math.max(
+    return Doubles.max(
         (double) onHeap / (double) mostForVisitors(),
-        (double) bytes(Use.VISITORS) / (double) mostForLogs());
+        (double) bytes(Use.VISITORS) / (double) mostForLogs(),
+        (double) bytes(Use.ABSENT) / (double) mostForAbsent());
   }
 
   /**
@@ -238,6 +240,16 @@ public final class MemoryAccount {
 
   private long mostForLogs() {
     return limit / 5;
+  }
+
+  /** They may be of ids that never come again, so no phone is shed for their sake. */
+  private long mostForAbsent() {
+    return Math.max(limit / 16, leftByATally() - leastForRows());
+  }
+
+  private long leftByATally() {
+    double tally = (double) bytes(Use.TABLES) * bytesAPhone() / entryBytes;
+    return most(Claim.TALLY) - (long) tally - visitors();
   }
 
   /** More than their room is about to be forgotten. */

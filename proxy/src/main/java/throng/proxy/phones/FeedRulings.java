@@ -13,73 +13,109 @@ import java.util.List;
 import java.util.Map;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol.Ruling;
+import throng.model.Input;
+import throng.model.Output;
 
 /**
- * The verdicts of one shard and epoch, at four bytes for each row that does not count. A {@link
- * Ruling} takes twelve, and few are asked for twice or of a standby, so each is made when it is.
+ * The verdicts of one shard and epoch. They are kept for nine epochs, so each row that does not
+ * count takes a byte or two, and all rows at most one each. A {@link Ruling} takes twelve, and few
+ * are asked for twice or of a standby, so each is made when it is.
  */
-final class FeedRulings {
-  private final int shard;
+public final class FeedRulings {
+  private static final int END_OF_PARCEL = 0;
 
-  /** Each row that does not count, in order: its number, and then its code. */
-  private final int[] uncounted;
+  private FeedRulings() {}
 
-  /** Of each parcel. */
-  private final int[] sequences;
+  /**
+   * One feed's.
+   *
+   * @param rows for each that does not count, how far it is from the last, and then its code
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Packed(int shard, int[] sequences, byte[] rows) {}
 
-  /** The number of each parcel's first row, and then of all rows. */
-  private final int[] firsts;
-
-  private final Map<Long, Parcels> byFeed = new HashMap<>();
-
-  /** The indexes of one feed's. */
-  private record Parcels(int from, int until) {}
-
-  /** The parcels are in their order, and it keeps none. */
-  FeedRulings(int shard, List<HeldParcel> parcels, int[] uncounted) {
-    this.shard = shard;
-    this.uncounted = uncounted;
-    sequences = new int[parcels.size()];
-    firsts = new int[parcels.size() + 1];
-    for (int i = 0, from = 0; i < parcels.size(); i++) {
+  /**
+   * A view by feed, which any thread may read. It keeps no parcel.
+   *
+   * @param parcels in their order
+   * @param uncounted each row that does not count, in order: its number, and then its code
+   * @param totals by a verdict's code; each row adds one
+   */
+  static Map<Long, Ruling> of(int shard, List<HeldParcel> parcels, int[] uncounted, long[] totals) {
+    Map<Long, Packed> byFeed = new HashMap<>();
+    long[] byCode = new long[NO_CODE + 1];
+    IntArrayList sequences = new IntArrayList();
+    Output out = new Output();
+    int first = 0;
+    for (int i = 0, next = 0; i < parcels.size(); i++) {
       HeldParcel parcel = parcels.get(i);
-      sequences[i] = parcel.sequence();
-      firsts[i + 1] = firsts[i] + parcel.size();
+      int from = next;
+      int end = first + parcel.size();
+      for (; next < uncounted.length && uncounted[next] >>> CODE_BITS < end; next++) {
+        byCode[uncounted[next] & NO_CODE]++;
+      }
+      sequences.add(parcel.sequence());
+      write(uncounted, from, next, first, out);
+      first = end;
       if (i + 1 == parcels.size() || parcels.get(i + 1).feed() != parcel.feed()) {
-        byFeed.put(parcel.feed(), new Parcels(from, i + 1));
-        from = i + 1;
+        byFeed.put(parcel.feed(), new Packed(shard, sequences.toIntArray(), out.toByteArray()));
+        sequences.clear();
+        out.clear();
       }
     }
-  }
-
-  /** Adds one for each row, by its verdict's code. */
-  void addTo(long[] totals) {
-    long[] byCode = new long[NO_CODE + 1];
-    for (int row : uncounted) {
-      byCode[row & NO_CODE]++;
-    }
-    byCode[Verdict.COUNTED.code()] += firsts[sequences.length] - uncounted.length;
+    byCode[Verdict.COUNTED.code()] += first - uncounted.length;
     Arrays.setAll(totals, code -> totals[code] + byCode[code]);
+    return Maps.transformValues(byFeed, FeedRulings::unpack);
   }
 
-  /** A view, which any thread may read. */
-  Map<Long, Ruling> asMap() {
-    return Maps.transformValues(byFeed, this::ruling);
+  /** The same view of some that another proxy has sent. */
+  public static Map<Long, Ruling> packed(Map<Long, Ruling> byFeed) {
+    return Maps.transformValues(
+        new HashMap<>(Maps.transformValues(byFeed, FeedRulings::pack)), FeedRulings::unpack);
   }
 
-  private Ruling ruling(Parcels parcels) {
-    int next = indexOfRow(firsts[parcels.from]);
-    IntArrayList exceptions = new IntArrayList(3 * (indexOfRow(firsts[parcels.until]) - next));
+  private static Packed pack(Ruling ruling) {
+    int[] exceptions = ruling.exceptions();
+    IntArrayList rows = new IntArrayList();
+    Output out = new Output();
+    for (int parcel = 0, next = 0; parcel < ruling.included().length; parcel++) {
+      for (; next < exceptions.length && exceptions[next] == ruling.included()[parcel]; next += 3) {
+        rows.add(exceptions[next + 1] << CODE_BITS | exceptions[next + 2]);
+      }
+      ruling
+          .overloadedRows(parcel)
+          .forEach(row -> rows.add(row << CODE_BITS | Verdict.OVERLOADED.code()));
+      Arrays.sort(rows.elements(), 0, rows.size());
+      write(rows.elements(), 0, rows.size(), 0, out);
+      rows.clear();
+    }
+    return new Packed(ruling.shard(), ruling.included(), out.toByteArray());
+  }
+
+  /** Writes some uncounted rows, which are those of a parcel whose first row has some number. */
+  private static void write(int[] uncounted, int from, int until, int first, Output out) {
+    int last = first - 1;
+    for (int at = from; at < until; at++) {
+      out.unsigned(uncounted[at] - (last << CODE_BITS));
+      last = uncounted[at] >>> CODE_BITS;
+    }
+    out.unsigned(END_OF_PARCEL);
+  }
+
+  private static Ruling unpack(Packed packed) {
+    Input in = new Input(packed.rows);
+    IntArrayList exceptions = new IntArrayList();
     List<byte[]> overloaded = new ArrayList<>();
-    for (int parcel = parcels.from; parcel < parcels.until; parcel++) {
+    for (int sequence : packed.sequences) {
       BitSet shed = new BitSet(0);
-      for (int end = indexOfRow(firsts[parcel + 1]); next < end; next++) {
-        int row = (uncounted[next] >>> CODE_BITS) - firsts[parcel];
-        int code = uncounted[next] & NO_CODE;
+      int row = -1;
+      for (int step = (int) in.unsigned(); step != END_OF_PARCEL; step = (int) in.unsigned()) {
+        row += step >>> CODE_BITS;
+        int code = step & NO_CODE;
         if (code == Verdict.OVERLOADED.code()) {
           shed.set(row);
         } else if (code != NO_CODE) {
-          exceptions.add(sequences[parcel]);
+          exceptions.add(sequence);
           exceptions.add(row);
           exceptions.add(code);
         }
@@ -88,15 +124,9 @@ final class FeedRulings {
     }
     boolean any = overloaded.stream().anyMatch(bitmap -> bitmap.length > 0);
     return new Ruling(
-        shard,
-        Arrays.copyOfRange(sequences, parcels.from, parcels.until),
+        packed.shard,
+        packed.sequences,
         exceptions.toIntArray(),
         any ? List.copyOf(overloaded) : List.of());
-  }
-
-  /** Among the uncounted, of the first with a number or a higher one. */
-  private int indexOfRow(int number) {
-    int at = Arrays.binarySearch(uncounted, number << CODE_BITS);
-    return at < 0 ? ~at : at;
   }
 }

@@ -68,10 +68,10 @@ final class FlowSweep {
     FlowSweep sweep = entries.flows();
     long millis = context.epochs().startMillis(context.epoch());
     if (sweep == null || (context.terms().forgetsVisitors() && sweep.flows.givesWay(millis))) {
-      sweep = new FlowSweep(new ShardFlows(millis), pool);
+      sweep = new FlowSweep(new ShardFlows(millis, pool), pool);
       entries.setFlows(sweep);
     }
-    sweep.follow(context, shard, table, entries, pending, pool);
+    sweep.follow(context, shard, table, entries, pending);
   }
 
   private void follow(
@@ -79,8 +79,7 @@ final class FlowSweep {
       int shard,
       PhoneTable table,
       PhoneEntries entries,
-      PendingReports pending,
-      BufferPool pool) {
+      PendingReports pending) {
     PositionRule positions = context.positions();
     flows.follow(
         new ShardFlows.Epoch(
@@ -94,7 +93,6 @@ final class FlowSweep {
             (longitude, latitude) ->
                 positions.cellOf(Halves.pack((int) latitude, (int) longitude))),
         table.visits(),
-        pool,
         rule -> {
           pending.writeAll();
           sweep(rule, context, table.tick(), entries);
@@ -208,7 +206,7 @@ final class FlowSweep {
 
   static FlowSweep of(List<long[]> pieces, BufferPool pool) {
     PrimitiveIterator.OfLong in = pieces.stream().flatMapToLong(Arrays::stream).iterator();
-    FlowSweep sweep = new FlowSweep(ShardFlows.read(in), pool);
+    FlowSweep sweep = new FlowSweep(ShardFlows.read(in, pool), pool);
     sweep.resize(Math.toIntExact(in.nextLong()));
     for (int slot = 0; slot < sweep.size; slot++) {
       sweep.set(slot, in.nextLong(), in.nextLong());
@@ -218,7 +216,7 @@ final class FlowSweep {
   }
 
   void free() {
-    flows.legs().release();
+    flows.free();
     stays.trim(0);
   }
 }

@@ -142,7 +142,7 @@ final class Sealing {
     }
     if (choice.draft.forgetsVisitors()) {
       LOG.warn(
-          "a proxy's heap is too small for the named places' visitors; they are counted afresh from epoch {}",
+          "a proxy has no more memory for visitors and flows; visitors are counted afresh from epoch {}",
           choice.draft.epoch());
     }
     CompletableFuture<Optional<Release>> release =

@@ -34,7 +34,7 @@ class ShardFlowsTest {
             new TimeZones("UTC", List.of()),
             List.of(),
             grid);
-    ShardFlows flows = new ShardFlows(START);
+    ShardFlows flows = new ShardFlows(START, new BufferPool(Runnable::run));
     long[] kept = {Fix.NONE, Fix.NONE};
 
     // It reports in the middle of each minute, and is on its way from minute 20 until minute 25.
@@ -54,7 +54,6 @@ class ShardFlowsTest {
               schedule,
               (x, y) -> grid.cellAt((int) x, (int) y)),
           Visits.NONE,
-          new BufferPool(Runnable::run),
           rule -> {
             rule.load(kept[0], kept[1]);
             rule.see(PHONE, fix);

@@ -125,7 +125,7 @@ class SameBytesTest {
     image.free();
     Multiset<List<Long>> stays = HashMultiset.create();
     if (in.hasNext()) {
-      ShardFlows.read(in);
+      ShardFlows.read(in, new BufferPool(Runnable::run));
       for (long left = in.nextLong(); left > 0; left--) {
         stays.add(List.of(in.nextLong(), in.nextLong()));
       }
