@@ -50,7 +50,7 @@ final class Causes {
     return failures;
   }
 
-  /** Those of them that are about missing and marked phones. */
+  /** Those of them that are about missing phones, and those of bad rows. */
   List<Failure> ofMissing(List<SenderJudge> senders, boolean somewhere) {
     List<Failure> failures = new ArrayList<>();
     double phones = (double) count.phones();
@@ -69,8 +69,23 @@ final class Causes {
           .map(this::of)
           .forEach(failures::add);
     }
-    ofTooManyMarks(count.marked(), somewhere).ifPresent(failures::add);
+    ofTooManyMarks(ofBadRows(), somewhere).ifPresent(failures::add);
     return failures;
+  }
+
+  /**
+   * The phones that bad rows of all kinds keep out. One with no id stands for as many as a good row
+   * does, within a carry, and so long as that is no wild guess from a few rows.
+   */
+  long ofBadRows() {
+    EpochFacts facts = source.facts();
+    long longest = Math.min(facts.carryMillis(), SenderCount.LATELY_MILLIS);
+    double perRow =
+        Math.min(
+            (double) count.phones() / (double) Math.max(1, accounts.rows()),
+            Math.max(1, (double) longest / (double) facts.epochMillis()));
+    long nameless = Math.min(accounts.sum(Account::nameless), accounts.sum(Account::refused));
+    return count.marked() + Math.round(perRow * (double) nameless);
   }
 
   /** The cause of so many marked phones, if they matter. Every source has a few with no fix. */

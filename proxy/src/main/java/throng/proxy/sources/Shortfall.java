@@ -256,10 +256,10 @@ final class Shortfall {
             source.senders.stream()
                 .allMatch(each -> !each.last.group().locates() && each.unexcused() == 0);
         Set<PatchId> own = source.own(watch(source), patches);
-        SenderCount count = source.subject.count();
+        double bad = (double) new Causes(source.subject).ofBadRows();
         boolean many =
             source.subject.over(
-                Counted.FIXLESS, (double) count.marked(), MOST_MISSING, (double) count.phones());
+                Counted.FIXLESS, bad, MOST_MISSING, (double) source.subject.count().phones());
         if (own.isEmpty() && source.sizeable()) {
           serve(
               unlocated && (many || source.beginsToLoseIdlePhones())

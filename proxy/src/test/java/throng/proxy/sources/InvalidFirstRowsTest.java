@@ -2,11 +2,13 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Report;
+import throng.model.Bounds;
 import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
 
@@ -46,6 +48,26 @@ class InvalidFirstRowsTest extends TwoTowns {
     run(90_000);
 
     assertThat(sinceEverywhere()).hasSizeGreaterThan(5).noneMatch(Scenario.Reading::whole);
+  }
+
+  /** Each kind is under 1% of the rows, and together they keep out 2.7% of the phones. */
+  @ParameterizedTest
+  @CsvSource({"81, 81, 81", "135, 27, 81", "160, 0, 81"})
+  void allKindsOfThemAreOneLoss(int noId, int noPosition, int neither) {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.01), Long.MAX_VALUE));
+    west = town(Town.WEST, 9000 - noId - noPosition - neither, cluster.feed("city"));
+    spoiled(noId, Flaw.NO_PHONE);
+    spoiled(noPosition, Flaw.NO_PLACE);
+    spoiled(neither, good -> Flaw.NO_PHONE.apply(Flaw.NO_PLACE.apply(good)));
+    run(180_000);
+
+    assertThat(sinceEverywhere()).hasSizeGreaterThan(10).noneMatch(Scenario.Reading::whole);
+  }
+
+  private void spoiled(int phones, UnaryOperator<Report> flaw) {
+    east = town(Town.WEST + 1e-5 * scenario.towns.size(), phones, west.feed);
+    east.spoil = flaw;
+    east.spoiledPercent = 101;
   }
 
   /** A tenth more phones arrive, and only their second reports can be read. */
