@@ -1,15 +1,43 @@
 # cover-132: a doubt about a village holds for any area around it
 
-**Found by** a model's review of why `complete` keeps breaking. **It is open.** No short count reads `true` by it.
+**Found by** a model's review of why `complete` keeps breaking. No short count reads `true` by it.
 
 **How it shows.** A village has 400 rows with no id, or 400 phones that switch off in a deploy. Its city of 300,000 reads `false`, or `null`.
 
 **Cause.** An area takes the worst state of any patch that it touches. Missing and lapsed phones are weighed against the area's own, but a state is not.
 
-These are put here too, and were not run again: a town that stays `false` after a kill until it has its number or its source is retired; the `null` of a fallen sender, or of an upgrade;
-no `coverage` while phones are unknown; and the needless doubts that testers saw once and did not trace.
+**Fix.** From cluster version 8, a patch may have a *doubt*: a state, and the number of phones that it concerns. An area adds up the doubts of all patches that it touches, each in full.
+The worst of their states holds if those phones are over 1% of the area's, or over 2% with its missing ones. The area's are only those of the patches that it holds whole, as for `missing`.
+So a small area beside the village reads what it did, and no area reads worse. The limit is half of the promised 2%, since the size is a noisy guess.
 
-**The fix to make.** State a held-back number of doubted phones for each patch, and weigh it as `missing` is. [cover-122](bug-cover-122-false-after-a-cut-off-feed.md) did that for lapsed phones, which had a number already.
-This one needs a new part of the manifest, the gateway's sum, and the checker's own. It was not tried.
+| Doubt | Its size |
+|---|---|
+| An awaited town | What it lacked when its phones were last given up |
+| Rows with no id | The phones that they stand for |
+| The phones that a closed run has left behind | Their number |
+| A sender that has fallen | By how many each patch has shrunk |
 
-**Tests.** `SmallFaultsTest.soDoItsNamelessRows` and `andThoseThatSwitchOffInADeploy`, both marked.
+Each is worked out from numbers that are held back already, so there is no new draw, and it is at least k.
+
+**These have no size, and still hold for any area that touches their ground:**
+
+- A silent sender's ground, and a deserted town. Nothing is heard of a crowd that gathers there, so a size would let a short count read `true`.
+- A source that is known to lack 1% of its phones. The checker demands `false` of it.
+- A whole source that has fallen, is settling, or has lost its tables; and an upgrade's. `RandomFeedsTest` has a marked case for lost tables.
+
+**Options that lost.** These were reasoned, and not built.
+
+| Option | Why not |
+|---|---|
+| Add the doubted phones to `missing` | A guess would read `false` with a `coverage`, where `null` is honest |
+| A town's size is its old number less its present one | A stadium that has emptied would weigh as its whole crowd, and blank its city |
+| Let a parent's number include its children's | It is one more set of differences of noisy numbers, and the sum is as easy |
+
+**A wrong guess.** I took each doubt's ground for right. But a village whose lack showed was counted again among its parents' thin ground, so the whole service area was awaited too. The timer had ended that within 20 s, and hidden it.
+A child that shows a lack is now left out of its parent's thin ground.
+
+**Cost.** While a doubt has a size, the epoch lists the phones of every district, and of the patches beside the doubted one. A patch takes 8 more bytes in a gateway. An epoch with no such doubt is stored as before.
+An area that cuts its districts gets no credit for their phones, so it may still be doubted for under 1%.
+
+**Tests.** `SmallFaultsTest`, in which `aLackIsWeighedByItsShareAndNeverForgotten` is seeded and holds both laws. `OnePhoneTest` compares the new fields, and has two lives in which the moved phone is part of a size.
+`PatchScanTest` holds the checker's sum to the gateway's, in 2,000 random areas.

@@ -11,7 +11,7 @@
 
 **Fix.** `Vacancy` asks who got the phones of a sender that is dead: it has closed, or no run speaks for it.
 
-- An *heir* is a sender of its own source, or a source that was born late enough to be the same one under a new name. That is after the dead source's first carry and, if the run did not close, in its last carry or five minutes. A source that was born after its last row always is one. Every other source is a *neighbour*.
+- An *heir* is a sender of its own source, or a source that was born late enough to be the same one under a new name. That is after the dead source's first carry and in its last carry or five minutes. A source that was born after its last row always is one. Every other source is a *neighbour*.
 - `Sender.walkedOut` sums the phones that went to neighbours, less those that went to heirs. The tables don't say who got whose phones, so the heirs are credited with all that they gained in the epoch.
 - While that sum shows through the holdback, and the source lacks phones, the sender is not replaced. Once most of its phones have left, the source is `silent` in all its area, as for a part that has never sent.
 - That ends when the source has its number again, a later run has run for a carry, or the source is retired.
@@ -30,11 +30,11 @@ It adds no constant. It needs cluster version 8, for its two fields in the ledge
 
 **Test.** `WalkersTest`. Its cases of a killed or closed feed, and of a dead `--part`, failed before the fix. Their first version also demanded `false` before `max-delay` had passed, by a miscounted offset. It now works that epoch out.
 
-**Cost.** With no declared area, the doubt covers the whole service area, and has no `coverage`. A source whose phones are moved into an *older* source's feed now needs `source retire`. So does one that is killed long after its heir began, or renamed after most of its phones have left.
+**Cost.** With no declared area, the doubt covers the whole service area, and has no `coverage`. A source whose phones are moved into an *older* source's feed now needs `source retire`. So does one that stops long after its heir began, or renamed after most of its phones have left.
 
-**Still open.** Both have marked cases in `WalkersTest`.
+At first, a run that *closed* could have an heir of any age, as in a rename with a long overlap. A station that closed beside a younger city then read `true`, so that excuse is gone, and such a rename needs `source retire`.
 
-- The dead feed and its neighbour are runs of one source, with no parts. That looks like a merge of two feeds.
-- The feed closes, and the neighbour is over a carry younger. That looks like a rename with a long overlap.
+**Still open,** with a marked case in `WalkersTest`: the dead feed and its neighbour are runs of one source, with no parts. That looks like a deploy with a long overlap, which is promised to be complete.
+[cover-141](bug-cover-141-a-spare-source-is-missed.md) names the fact that would tell them apart.
 
 By reading, the same holds for a feed that runs on but gets no rows, unless it names its part. And where phones enter on ground that the silent sender has no phones on, that ground is `true` until most have left.

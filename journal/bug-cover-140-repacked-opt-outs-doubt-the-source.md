@@ -5,6 +5,13 @@ The counts were right, but `false` for three epochs and then `null`. With no pau
 
 The fix's own test had shown it, and its assertion was narrowed to pass. The tester's review had that put back.
 
-**Likely cause.** `Sender.repack` drops the listed rows without accounting for them as left out, as the feed's filter does.
+**A wrong guess.** `Sender.repack` was blamed, for not declaring the listed rows as left out. But the same two epochs were `false` with no opt-out and no pause, when a tenth of the phones simply switched off.
 
-**Open.** No fix was tried. `ChangingOptOutsTest.evenWithNoCarry` is marked.
+**Cause.** A batch feed vouches through its usual pause, but for at most a carry less an epoch. With no carry that is nothing. So one whose batch came before the epoch's middle was always behind, and every phone that went was missing.
+
+**Fix.** It may also vouch to the end of its newest row's epoch, if its runs have spoken after that end. A feed that is killed in the middle of a batch has not, so the rest of that batch is still missed.
+
+**Cost.** With no carry, a batch that lacks under 15% before it reaches the feed reads `true`. That was already so for a batch after the epoch's middle, and under any carry: it is the first of the losses that nobody can see.
+The tester's 300 of 1,000 are over 15%, so they should be `null`, as any such fall is. That was not run.
+
+**Test.** `ChangingOptOutsTest.evenWithNoCarry`.

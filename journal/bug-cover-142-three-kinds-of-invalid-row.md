@@ -5,4 +5,14 @@ The count was 2.7% short, and read `true` in 4 of 9 epochs. 0.7.0 always said `f
 
 **Cause.** They were one sum of rows. Now each kind is held to its own limit.
 
-**Open.** No fix was tried, and no test shows it. Counting every invalid row as before would end it, but takes the `coverage` from rows with no position.
+**Fix.** `Causes.ofBadRows` is one sum again, of marked phones and of those that rows with no id stand for. It is held back once, so three numbers that each hide under the holdback now show.
+Over 1%, the source lacks phones, wherever it lacks any. Rows that name their phone keep their `coverage`.
+
+A row with no id stands for as many phones as a good row does, but for no more epochs than a carry or two minutes has. With an hour's carry, three bad rows of an idle source would else be hundreds of phones.
+
+| Weighed, and not built | Why not |
+|---|---|
+| One limit for the two kinds with no position | 1.5% with no id, which is too few to place, and 0.9% with neither would still pass |
+| Spread the rows with no position over all patches | It takes a pass over the map for one bad row, and the 2% of phones with no fix that a healthy source may have would leave no room |
+
+**Test.** `InvalidFirstRowsTest.allKindsOfThemAreOneLoss`, whose three mixes all failed before.

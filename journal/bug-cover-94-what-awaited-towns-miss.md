@@ -12,7 +12,7 @@
 | A train passes through a town that is awaited | `true` afterwards | It had its number for one epoch | `aTrainThatPassesThroughDoesNotEndTheWait` |
 | Twelve thin tiles lack 8%, in the square of a city | `true` | It is under the noise in each tile, and under 2% of the square | `norDoesACityHideTheThinTilesBesideIt` |
 | **Open:** under a long carry, a successor lacks 12% of a town whose phones report every four minutes | `true` for some minutes | They run out at 3% a minute, and the census falls by 2% of that. So the town lacks its 4% only as the last run out. | `norDoPhonesThatReportSeldomUnderALongCarry`, marked |
-| **Open:** all proxies restart, 13% of a town never return, and as many switch on in another | `true` | Under 15% passes for a move, so that a rush hour is not doubted. A surge that ends in a pause excuses as much; that was read, and not run. | `growthElsewhereHidesNotEvenAnEighthAfterLostTables`, marked |
+| All proxies restart, 13% of a town never return, and as many switch on in another | `true` | Under 15% passed for a move, so that a rush hour was not doubted. [That excuse is gone](bug-cover-131-a-seen-lack-is-forgotten.md). **Open:** a surge that ends in a pause excuses as much; that was read, and not run. | `growthElsewhereHidesNotEvenAnEighthAfterLostTables` |
 | Over half of a town switch off as its run closes or is killed | `false` until it has its number, or `source retire` | A run that leaves half a tile behind is never forgotten, since another town's feed is no successor | `norOneOfWhichMostDoAsItsRunCloses` |
 | 8% of a station switch off as its run closes or is killed, and the rest leave within 30 s | Likewise, where 0.6.0 read `true` | That half is judged a minute later, of the phones that the tile has then | `norIsAStationWhoseTrainLeavesAtOnce` |
 | A fifth of a fair of six tiles switch off in a kill, and it then empties | Likewise | Only four tiles count as one town, so the run is kept | `norAFairThatFillsSixTiles` |

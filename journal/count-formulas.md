@@ -80,7 +80,7 @@ its children's, or 0. The patch's `state` is that of its rest:
 | `unlocated` | One is not complete, and its loss is known only for the whole service area, to which this is `short`. |
 | `unknown` | One is not complete, and nobody can tell its loss. |
 
-An area has the last of these states that any rest which it overlaps has. With s its share of a rest's ground, its loss is
+An area has the last of these states that any rest which it overlaps has. It also has the last `doubt` of the patches that it overlaps, [if their `doubted` phones are many enough](bug-cover-132-a-doubt-has-no-size.md). With s its share of a rest's ground, its loss is
 
     F = Σ s × missing / Σ s × (present + missing)
 
@@ -361,7 +361,7 @@ So is an incomplete one after you raise `carry`. Once `carry` is over 30 s, a sh
 `dump` prints what storage holds, as CSV. By default a row is a cloaked object: `epoch,west,south,east,north,east_mps,north_mps,weight,kind`.
 
 - `--epochs` prints `epoch,version,west,south,east,north,k,holdback,carry_s,gap,rest,releasing_tiles,admitted,reached,coverage,complete`.
-- `--coverage` prints where epochs are incomplete: `epoch,west,south,east,north,present,missing,patch_phones,patch,state,lapsed,spread`.
+- `--coverage` prints where epochs are incomplete: `epoch,west,south,east,north,present,missing,patch_phones,patch,state,lapsed,spread,doubted,doubt`.
   `patch` is `whole`, `district`, `square` or `tile`. Only epochs of 0.4.0 have `patch_phones`.
 - `--flows` prints the rows that those epochs released, about 21 minutes after their hours: `epoch,from,to,level,kind,origin,destination,stored,median_seconds,p90_seconds,partial_shards`.
 - `--places` prints `slot,place,since,new_visitors,epoch,present,visits,visitors,depth,memory_from`, where 0 means withheld.

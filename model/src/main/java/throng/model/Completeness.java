@@ -77,6 +77,49 @@ public record Completeness(
   }
 
   /**
+   * A state that concerns only so many phones, and so holds only in an area of which they are a
+   * large enough share. From cluster version 8.
+   *
+   * @param phones as held back
+   */
+  public record Doubt(long phones, State state) {
+    public static final Doubt NONE = new Doubt(0, State.COMPLETE);
+
+    /** Half of {@link #MOST_MISSING}, since the phones may be twice as many. */
+    private static final double MOST_DOUBTED = 0.01;
+
+    public Doubt {
+      if (phones < 0 || (phones == 0) != (state == State.COMPLETE)) {
+        throw new IllegalArgumentException("a doubt needs both phones and a state");
+      }
+    }
+
+    public Doubt plus(Doubt other) {
+      return other.phones == 0 ? this : new Doubt(phones + other.phones, state.worse(other.state));
+    }
+
+    /** What holds in an area that may lack so many others, and surely has so many with those. */
+    public State among(double missing, double all) {
+      boolean matters = phones > MOST_DOUBTED * all || phones + missing > MOST_MISSING * all;
+      return matters ? state : State.COMPLETE;
+    }
+
+    private void write(Output out) {
+      out.unsigned(phones);
+      if (phones > 0) {
+        out.unsigned(STORED_STATES.indexOf(state) - 1);
+      }
+    }
+
+    private static Doubt read(Input in) {
+      int phones = in.count();
+      return phones == 0
+          ? NONE
+          : new Doubt(phones, STORED_STATES.get(1 + in.upTo(STORED_STATES.size() - 2)));
+    }
+  }
+
+  /**
    * The phones that were counted in a patch, and those that it lacks. All are held back, and
    * include its children's.
    *
@@ -85,14 +128,21 @@ public record Completeness(
    *     hundredths. Where areas are {@link #bounded}, it is at least 1 if the loss may be all in
    *     one place.
    * @param state that of its <em>rest</em>: the ground that is in no listed child
+   * @param doubt about phones that may be anywhere in it. Its children's are further ones.
    */
-  public record Patch(int id, long present, long missing, long lapsed, int spread, State state) {
+  public record Patch(
+      int id, long present, long missing, long lapsed, int spread, State state, Doubt doubt) {
     public static final int FULL_SPREAD = 100;
 
     public Patch {
       if (id < 0 || present < 0 || missing < 0 || lapsed < 0 || spread < 0) {
         throw new IllegalArgumentException("a patch's numbers can't be negative");
       }
+    }
+
+    /** One with no doubt. */
+    public Patch(int id, long present, long missing, long lapsed, int spread, State state) {
+      this(id, present, missing, lapsed, spread, state, Doubt.NONE);
     }
 
     /** One with no lapsed phones, whose loss is even. */
@@ -105,23 +155,27 @@ public record Completeness(
       return missing / Math.max(1, (double) present + (double) missing);
     }
 
-    private void write(Output out, int lastId) {
+    private void write(Output out, int lastId, boolean doubts) {
       out.unsigned(id - lastId)
           .unsigned(present)
           .unsigned(missing)
           .unsigned(lapsed)
           .unsigned(spread)
           .unsigned(STORED_STATES.indexOf(state));
+      if (doubts) {
+        doubt.write(out);
+      }
     }
 
-    private static Patch read(Input in, int lastId) {
+    private static Patch read(Input in, int lastId, boolean doubts) {
       return new Patch(
           lastId + in.upTo(Integer.MAX_VALUE - lastId),
           in.count(),
           in.count(),
           in.count(),
           in.upTo(FULL_SPREAD),
-          STORED_STATES.get(in.upTo(STORED_STATES.size() - 1)));
+          STORED_STATES.get(in.upTo(STORED_STATES.size() - 1)),
+          doubts ? Doubt.read(in) : Doubt.NONE);
     }
   }
 
@@ -182,22 +236,35 @@ public record Completeness(
     return districts.size() + squares.size() + tiles.size();
   }
 
+  /** Whether some patch has a {@link Doubt}. */
+  public boolean hasDoubts() {
+    return Iterables.any(
+        Iterables.concat(List.of(whole), districts, squares, tiles), each -> each.doubt.phones > 0);
+  }
+
   /** The coverage of the whole service area. */
   public Coverage overall() {
     State worst = whole.state;
+    Doubt doubt = whole.doubt;
     // Every epoch of every count comes here, and nearly all list nothing.
     if (listed() > 0) {
       for (Patch each : Iterables.concat(districts, squares, tiles)) {
         worst = worst.worse(each.state);
+        doubt = doubt.plus(each.doubt);
       }
     }
-    return asWhole(worst == State.UNLOCATED ? State.SHORT : worst);
+    return asWhole(worst == State.UNLOCATED ? State.SHORT : worst, doubt);
   }
 
   /** The coverage of an area that has the service area's own numbers, in some state. */
   public Coverage asWhole(State state) {
+    return asWhole(state, whole.doubt);
+  }
+
+  private Coverage asWhole(State state, Doubt doubt) {
     double others = (double) whole.present + (double) whole.missing;
-    return of(tooManyLapsed((double) whole.lapsed, others) ? State.UNKNOWN : state, whole.loss());
+    State worst = state.worse(doubt.among((double) whole.missing, others));
+    return of(tooManyLapsed((double) whole.lapsed, others) ? State.UNKNOWN : worst, whole.loss());
   }
 
   /** Whether so many lapsed phones leave the coverage of so many others unknown. */
@@ -225,31 +292,31 @@ public record Completeness(
     return worst == State.UNDECLARED ? Coverage.unstated(1) : Coverage.COMPLETE;
   }
 
-  void write(Output out) {
-    whole.write(out.unsigned(WHOLE - admitted).unsigned(WHOLE - reached), 0);
+  void write(Output out, boolean doubts) {
+    whole.write(out.unsigned(WHOLE - admitted).unsigned(WHOLE - reached), 0, doubts);
     for (List<Patch> patches : List.of(districts, squares, tiles)) {
       out.unsigned(patches.size());
       for (int i = 0; i < patches.size(); i++) {
-        patches.get(i).write(out, i == 0 ? 0 : patches.get(i - 1).id);
+        patches.get(i).write(out, i == 0 ? 0 : patches.get(i - 1).id, doubts);
       }
     }
   }
 
-  static Completeness read(Input in, boolean bounded) {
+  static Completeness read(Input in, boolean bounded, boolean doubts) {
     return new Completeness(
         WHOLE - in.upTo(WHOLE),
         WHOLE - in.upTo(WHOLE),
-        Patch.read(in, 0),
-        readPatches(in),
-        readPatches(in),
-        readPatches(in),
+        Patch.read(in, 0, doubts),
+        readPatches(in, doubts),
+        readPatches(in, doubts),
+        readPatches(in, doubts),
         bounded);
   }
 
-  private static List<Patch> readPatches(Input in) {
+  private static List<Patch> readPatches(Input in, boolean doubts) {
     List<Patch> patches = new ArrayList<>();
     for (int left = in.length(); left > 0; left--) {
-      patches.add(Patch.read(in, patches.isEmpty() ? 0 : Iterables.getLast(patches).id));
+      patches.add(Patch.read(in, patches.isEmpty() ? 0 : Iterables.getLast(patches).id, doubts));
     }
     return patches;
   }

@@ -50,7 +50,8 @@ public sealed interface EpochTotals {
 
   private static Optional<Completeness> completenessIn(ManifestParts parts) {
     Optional<Completeness> stated = parts.get(ManifestPart.COMPLETENESS);
-    return stated.isPresent() ? stated : parts.get(ManifestPart.BOUNDED_COMPLETENESS);
+    stated = stated.isPresent() ? stated : parts.get(ManifestPart.BOUNDED_COMPLETENESS);
+    return stated.isPresent() ? stated : parts.get(ManifestPart.DOUBTED_COMPLETENESS);
   }
 
   /** The coverage of the whole service area. */
@@ -139,6 +140,9 @@ public sealed interface EpochTotals {
     public V2 stating(Completeness completeness) {
       ManifestPart<Completeness> part =
           completeness.bounded() ? ManifestPart.BOUNDED_COMPLETENESS : ManifestPart.COMPLETENESS;
+      if (completeness.hasDoubts()) {
+        part = ManifestPart.DOUBTED_COMPLETENESS;
+      }
       return of(rules, secretVersion, restWeight, releasingTiles, parts.with(part, completeness));
     }
 

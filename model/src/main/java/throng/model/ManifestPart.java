@@ -24,21 +24,15 @@ public record ManifestPart<T>(
 
   /** Where the epoch's count is whole. A gap has none. */
   public static final ManifestPart<Completeness> COMPLETENESS =
-      new ManifestPart<>(
-          3,
-          "completeness",
-          Completeness.class,
-          Completeness::write,
-          in -> Completeness.read(in, false));
+      completeness(3, "completeness", false, false);
 
   /** In place of that, from cluster version 7, if its areas are {@link Completeness#bounded}. */
   public static final ManifestPart<Completeness> BOUNDED_COMPLETENESS =
-      new ManifestPart<>(
-          14,
-          "bounded completeness",
-          Completeness.class,
-          Completeness::write,
-          in -> Completeness.read(in, true));
+      completeness(14, "bounded completeness", true, false);
+
+  /** In place of that, from cluster version 8, if it {@link Completeness#hasDoubts}. */
+  public static final ManifestPart<Completeness> DOUBTED_COMPLETENESS =
+      completeness(16, "doubted completeness", true, true);
 
   /** The phones with no position or no velocity, unless both are too few. */
   public static final ManifestPart<VaguePhones> VAGUE_PHONES =
@@ -88,6 +82,7 @@ public record ManifestPart<T>(
           ESTIMATOR,
           COMPLETENESS,
           BOUNDED_COMPLETENESS,
+          DOUBTED_COMPLETENESS,
           VAGUE_PHONES,
           IN_BLANK_TILES,
           NO_VELOCITY_PATCHES,
@@ -98,6 +93,16 @@ public record ManifestPart<T>(
 
   private static final Map<Integer, ManifestPart<?>> BY_TAG =
       Maps.uniqueIndex(ALL, ManifestPart::tag);
+
+  private static ManifestPart<Completeness> completeness(
+      int tag, String name, boolean bounded, boolean doubts) {
+    return new ManifestPart<>(
+        tag,
+        name,
+        Completeness.class,
+        (stated, out) -> stated.write(out, doubts),
+        in -> Completeness.read(in, bounded, doubts));
+  }
 
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {

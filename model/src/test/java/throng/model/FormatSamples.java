@@ -54,6 +54,9 @@ final class FormatSamples {
                     .with(ManifestPart.POSITION_DOUBT, doubt(random))
                     .with(ManifestPart.ESTIMATOR, number(random))
                     .with(ManifestPart.CATALOG, new CatalogStamp(number(random), digest(random))));
+    if (totals.completeness().isEmpty() && random.nextBoolean()) {
+      totals = totals.stating(doubted(random));
+    }
     Manifest manifest =
         Manifest.of(
             epoch(random),
@@ -64,6 +67,15 @@ final class FormatSamples {
     assertThat(manifest.blocks()).isEqualTo(blocks);
     assertThat(manifest.totals()).isEqualTo(totals);
     return manifest;
+  }
+
+  private static Completeness doubted(RandomGenerator random) {
+    Completeness.Doubt doubt =
+        new Completeness.Doubt(random.nextInt(1, 1 << 20), Completeness.State.FALLEN);
+    Completeness.Patch tile =
+        new Completeness.Patch(7, number(random), 0, 0, 0, Completeness.State.COMPLETE, doubt);
+    return new Completeness(
+        1, 1, patch(0, random), patches(random), patches(random), List.of(tile), true);
   }
 
   private static List<Completeness.Patch> patches(RandomGenerator random) {

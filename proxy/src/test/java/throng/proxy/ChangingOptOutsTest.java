@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Verdict;
@@ -197,8 +196,6 @@ class ChangingOptOutsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "cover-140: phones that opt out after their parcel was packed make its source silent")
   void evenWithNoCarry() throws IOException {
     aParcelThatWasPackedBeforeAnOptOutCostsNoOtherPhoneItsEpoch(0);
 

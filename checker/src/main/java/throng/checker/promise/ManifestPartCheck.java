@@ -39,6 +39,7 @@ public final class ManifestPartCheck {
           ManifestPart.EXPIRY_LAG,
           ManifestPart.COMPLETENESS,
           ManifestPart.BOUNDED_COMPLETENESS,
+          ManifestPart.DOUBTED_COMPLETENESS,
           ManifestPart.VAGUE_PHONES,
           ManifestPart.IN_BLANK_TILES,
           ManifestPart.NO_VELOCITY_PATCHES,

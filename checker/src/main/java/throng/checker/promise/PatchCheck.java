@@ -151,7 +151,7 @@ public final class PatchCheck {
     said.squares().forEach(patch -> listed.put(new Ground(Level.SQUARE, patch.id()), patch));
     said.tiles().forEach(patch -> listed.put(new Ground(Level.TILE, patch.id()), patch));
     for (Patch patch : Iterables.concat(listed.values(), List.of(said.whole()))) {
-      if (LongStream.of(patch.present(), patch.missing(), patch.lapsed())
+      if (LongStream.of(patch.present(), patch.missing(), patch.lapsed(), patch.doubt().phones())
           .anyMatch(number -> number > 0 && number < k)) {
         findings.add(Promise.P5, "epoch %d: its coverage has a number under k: %s", epoch, patch);
       }

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Completeness;
+import throng.model.Completeness.Doubt;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
 import throng.model.Grid;
@@ -15,6 +17,7 @@ import throng.model.Grid;
 /** An area's {@code complete} and {@code coverage} in one epoch since version 5, tile by tile. */
 final class PatchScan {
   private static final double MOST_MISSING = 0.02;
+  private static final double MOST_DOUBTED = 0.01;
   private static final double MOST_LAPSED = 0.04;
   private static final double MOST_IF_SHORT = 0.9999;
   private static final double MOST_DOUBT = 0.025;
@@ -40,6 +43,7 @@ final class PatchScan {
   /** A patch less its listed children. */
   private static final class Rest {
     final Patch patch;
+    final @Nullable Rest parent;
     int children;
     double present;
     double missing;
@@ -48,8 +52,9 @@ final class PatchScan {
     double groundInArea;
     boolean met;
 
-    Rest(Patch patch) {
+    Rest(Patch patch, @Nullable Rest parent) {
       this.patch = patch;
+      this.parent = parent;
       present = patch.present();
       missing = patch.missing();
       lapsed = patch.lapsed();
@@ -77,7 +82,7 @@ final class PatchScan {
     this.stored = stored;
     grid = frame.grid();
     holdback = frame.rules().holdback();
-    whole = new Rest(stored.whole());
+    whole = new Rest(stored.whole(), null);
     stored.districts().forEach(patch -> list(patch, districts, whole));
     stored.squares().forEach(each -> list(each, squares, districts.get(grid.district(each.id()))));
     stored.tiles().forEach(patch -> list(patch, tiles, squares.get(square(patch.id()))));
@@ -99,7 +104,7 @@ final class PatchScan {
     parent.missing = Math.max(0, parent.missing - patch.missing());
     parent.lapsed = Math.max(0, parent.lapsed - patch.lapsed());
     parent.children++;
-    Rest rest = new Rest(patch);
+    Rest rest = new Rest(patch, parent);
     level.put(patch.id(), rest);
     rests.add(rest);
   }
@@ -124,6 +129,7 @@ final class PatchScan {
       worst = holdsServiceArea ? State.SHORT : State.UNKNOWN;
     }
     List<Rest> peopled = rests.stream().filter(rest -> rest.met && rest.phones() > 0).toList();
+    worst = worst.worse(ofDoubts(met, peopled, asWhole));
     double kept = (double) stored.admitted() * stored.reached() / Math.pow(Completeness.WHOLE, 2);
     double lapsed = asWhole ? whole.patch.lapsed() : inArea(rest -> rest.lapsed);
     double others = asWhole ? whole.patch.present() + whole.patch.missing() : inArea(Rest::phones);
@@ -140,18 +146,40 @@ final class PatchScan {
     return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
   }
 
+  /** A doubt is about all its patch's ground, and counts in full in any area that meets that. */
+  private State ofDoubts(List<Rest> met, List<Rest> peopled, boolean asWhole) {
+    List<Doubt> doubts =
+        met.stream()
+            .flatMap(rest -> Stream.iterate(rest, Objects::nonNull, each -> each.parent))
+            .distinct()
+            .map(rest -> rest.patch.doubt())
+            .toList();
+    long doubted = doubts.stream().mapToLong(Doubt::phones).sum();
+    double missing = asWhole ? whole.patch.missing() : mostMissing(peopled);
+    double phones = missing + (asWhole ? whole.patch.present() : surelyPresent(peopled));
+    return doubted > MOST_DOUBTED * phones || doubted + missing > MOST_MISSING * phones
+        ? doubts.stream().map(Doubt::state).reduce(State.COMPLETE, State::worse)
+        : State.COMPLETE;
+  }
+
   /** An area takes its share of each patch's missing phones. */
   private Loss shared(List<Rest> peopled, List<Rest> met) {
     double loss = loss(peopled, met);
     return new Loss(loss, stored.bounded() && mayBeTooHigh(peopled), doubt(peopled, loss));
   }
 
-  /** The missing phones of an uneven patch that it cuts may all be inside it, and no others. */
   private boolean mayBeTooHigh(List<Rest> peopled) {
-    List<Rest> inside = peopled.stream().filter(rest -> rest.share() >= ALL).toList();
-    double uneven = sum(peopled, rest -> rest.share() < ALL && isUneven(rest) ? rest.missing : 0);
-    return sum(inside, rest -> rest.missing) + uneven
-        > MOST_MISSING * (sum(inside, Rest::phones) + uneven);
+    double missing = mostMissing(peopled);
+    return missing > MOST_MISSING * (missing + surelyPresent(peopled));
+  }
+
+  /** The missing phones of an uneven patch that it cuts may all be inside it, and no others. */
+  private double mostMissing(List<Rest> peopled) {
+    return sum(peopled, rest -> rest.share() >= ALL || isUneven(rest) ? rest.missing : 0);
+  }
+
+  private static double surelyPresent(List<Rest> peopled) {
+    return sum(peopled, rest -> rest.share() >= ALL ? rest.present : 0);
   }
 
   private boolean isUneven(Rest rest) {

@@ -139,7 +139,9 @@ public final class CsvDump {
         "patch",
         "state",
         "lapsed",
-        "spread");
+        "spread",
+        "doubted",
+        "doubt");
     stored.summaries(first, last, this::writeDistricts);
     csv.flush();
   }
@@ -159,6 +161,8 @@ public final class CsvDump {
             "",
             "",
             "",
+            "",
+            "",
             "");
         for (EpochCoverage.Patch patch : district.patches()) {
           writeCoverage(
@@ -168,6 +172,8 @@ public final class CsvDump {
               "",
               "",
               number(patch.phones()),
+              "",
+              "",
               "",
               "",
               "",
@@ -205,7 +211,9 @@ public final class CsvDump {
           kind,
           state,
           number((double) patch.lapsed()),
-          number((double) patch.spread() / Completeness.Patch.FULL_SPREAD));
+          number((double) patch.spread() / Completeness.Patch.FULL_SPREAD),
+          number((double) patch.doubt().phones()),
+          patch.doubt().phones() == 0 ? "" : patch.doubt().state().name().toLowerCase(Locale.ROOT));
     }
   }
 

@@ -37,7 +37,7 @@ public record FlowSlot(
 
   private static final int HEAP_BYTES = 120;
   private static final int BYTES_PER_EPOCH = 400;
-  private static final int BYTES_PER_PATCH = 50;
+  private static final int BYTES_PER_PATCH = 60;
 
   /** An epoch with the blocks of the hour, and perhaps of the day, that ends at a slot. */
   public record Carrier(long epoch, long untilSlot, boolean daily, int estimator) {
@@ -46,7 +46,8 @@ public record FlowSlot(
     }
   }
 
-  private record Trouble(int list, int patch, Completeness.State state, boolean lapsed) {}
+  private record Trouble(
+      int list, int patch, Completeness.State state, boolean lapsed, Completeness.Doubt doubt) {}
 
   /** Takes the summaries of those of the slot's epochs that have a manifest. */
   static FlowSlot of(Epochs epochs, long slot, List<EpochSummary> summaries) {
@@ -101,8 +102,9 @@ public record FlowSlot(
             Completeness.tooManyLapsed((double) patch.lapsed(), (double) patch.present());
         if (patch.state() != Completeness.State.COMPLETE
             || lapsed
+            || patch.doubt().phones() > 0
             || patch.loss() > Completeness.MOST_MISSING) {
-          troubles.add(new Trouble(list, patch.id(), patch.state(), lapsed));
+          troubles.add(new Trouble(list, patch.id(), patch.state(), lapsed, patch.doubt()));
         }
       }
     }

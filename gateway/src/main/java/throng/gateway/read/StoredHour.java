@@ -28,6 +28,7 @@ public final class StoredHour {
       List.of(
           ManifestPart.COMPLETENESS,
           ManifestPart.BOUNDED_COMPLETENESS,
+          ManifestPart.DOUBTED_COMPLETENESS,
           ManifestPart.VAGUE_PHONES,
           ManifestPart.NO_VELOCITY_PATCHES,
           ManifestPart.IN_BLANK_TILES,

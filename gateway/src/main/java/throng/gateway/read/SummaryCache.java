@@ -29,7 +29,7 @@ public final class SummaryCache {
 
   private static final int BYTES_PER_EPOCH = 260;
 
-  private static final int BYTES_PER_DISTRICT = 50;
+  private static final int BYTES_PER_DISTRICT = 60;
 
   /** For each span of a call. Asking a second server too soon would only double the work. */
   private static final long HEDGE_MILLIS = 40;

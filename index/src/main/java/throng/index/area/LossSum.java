@@ -3,6 +3,7 @@ package throng.index.area;
 import java.util.ArrayList;
 import java.util.List;
 import throng.model.Completeness;
+import throng.model.Completeness.Doubt;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
 import throng.model.HoldbackSpec;
@@ -33,6 +34,7 @@ final class LossSum {
   private final double noise;
   private final List<Piece> pieces = new ArrayList<>();
   private State worst = State.COMPLETE;
+  private Doubt doubt = Doubt.NONE;
   private double phones;
   private double missing;
   private double lapsed;
@@ -65,8 +67,28 @@ final class LossSum {
     }
   }
 
-  State worst() {
-    return Completeness.tooManyLapsed(lapsed, phones) ? State.UNKNOWN : worst;
+  /** Adds that of a patch which the area overlaps. All its phones may be inside. */
+  void add(Doubt more) {
+    doubt = doubt.plus(more);
+  }
+
+  /** Takes whether the epoch's areas are {@link Completeness#bounded}. */
+  State worst(boolean bounded) {
+    if (Completeness.tooManyLapsed(lapsed, phones)) {
+      return State.UNKNOWN;
+    }
+    // The counted phones of a patch that it cuts may all be outside it, and its missing ones
+    // inside.
+    double lost = 0;
+    double among = 0;
+    for (Piece each : pieces) {
+      if (each.inside == 1 || each.isUneven()) {
+        lost += each.phones * each.loss;
+        among += each.inside == 1 ? each.phones : each.phones * each.loss;
+      }
+    }
+    boolean lacks = bounded && lost > Completeness.MOST_MISSING * among;
+    return worst.worse(lacks ? State.SHORT : State.COMPLETE).worse(doubt.among(lost, among));
   }
 
   /** The share of the area's phones that are missing. */
@@ -97,21 +119,5 @@ final class LossSum {
       variance += each.phones * each.phones * each.inside * (1 - each.inside) * spread;
     }
     return Math.sqrt(variance) > MOST_DOUBT * Math.max(FEWEST_PHONES, phones);
-  }
-
-  /**
-   * Whether too many may be missing, wherever the phones are in the patches that the area cuts. The
-   * counted phones of those may all be outside it, so only whole patches can make up for a loss.
-   */
-  boolean mayLackTooMany() {
-    double lost = 0;
-    double among = 0;
-    for (Piece each : pieces) {
-      if (each.inside == 1 || each.isUneven()) {
-        lost += each.phones * each.loss;
-        among += each.inside == 1 ? each.phones : each.phones * each.loss;
-      }
-    }
-    return lost > Completeness.MOST_MISSING * among;
   }
 }

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import throng.model.Box;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
-import throng.model.Completeness.State;
 import throng.model.Coverage;
 import throng.model.Grid;
 
@@ -52,13 +51,13 @@ public final class PatchCover {
         epoch.whole(),
         List.of(epoch.districts(), epoch.squares(), epoch.tiles()),
         sum);
-    boolean lacks = epoch.bounded() && sum.mayLackTooMany();
-    Coverage coverage = epoch.of(lacks ? sum.worst().worse(State.SHORT) : sum.worst(), sum.loss());
+    Coverage coverage = epoch.of(sum.worst(epoch.bounded()), sum.loss());
     return coverage.isIncomplete() && sum.isInDoubt() ? Coverage.incomplete(Double.NaN) : coverage;
   }
 
   /** Adds a listed patch that the area overlaps, given the lists of the levels under it. */
   private void add(Ground ground, Patch patch, List<List<Patch>> under, LossSum sum) {
+    sum.add(patch.doubt());
     if (under.isEmpty()) {
       sum.add(patch, ground.share, 1);
       return;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import throng.model.Completeness;
+import throng.model.Completeness.Doubt;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
 import throng.proxy.sources.Patches.PatchId;
@@ -29,6 +30,7 @@ final class CompletenessBuilder {
   private final PatchSums listed;
 
   private final Map<PatchId, State> states = new HashMap<>();
+  private final Map<PatchId, Doubt> doubts = new HashMap<>();
 
   /** {@code plain} is what holds everywhere. */
   CompletenessBuilder(Shortfall shortfall, Completeness plain, Layer lapses) {
@@ -51,7 +53,7 @@ final class CompletenessBuilder {
     lapsed.forEach((key, phones) -> list(key));
     shortfall.served.stream()
         .filter(each -> each.state().compareTo(plain.whole().state()) > 0)
-        .forEach(each -> each.ground().forEach(this::list));
+        .forEach(each -> each.ground().forEach(key -> list(key, each)));
     if (listed.isEmpty()) {
       return plain;
     }
@@ -70,6 +72,14 @@ final class CompletenessBuilder {
         state(PatchLevel.SQUARE),
         state(PatchLevel.TILE),
         true);
+  }
+
+  private void list(PatchId key, Served served) {
+    list(key);
+    if (served.phones() > 0) {
+      long phones = Math.max(shortfall.facts.rules().k(), Math.round(served.phones()));
+      doubts.merge(key, new Doubt(phones, served.state()), Doubt::plus);
+    }
   }
 
   private void list(PatchId patch) {
@@ -128,7 +138,9 @@ final class CompletenessBuilder {
 
   private void findStates() {
     for (Served each : shortfall.served) {
-      each.ground().forEach(key -> worsen(key, each.state()));
+      if (each.phones() == 0) {
+        each.ground().forEach(key -> worsen(key, each.state()));
+      }
     }
     listed.forEach((key, phones) -> worsen(key, stateOf(key.parent())));
   }
@@ -143,7 +155,7 @@ final class CompletenessBuilder {
     return states.getOrDefault(key, State.COMPLETE);
   }
 
-  /** Leaves the smallest patches of a level to their parents' rest, which takes on their state. */
+  /** Leaves the smallest patches of a level to their parents' rest, with their state and doubt. */
   private void limit(PatchLevel level, int most) {
     List<PatchId> all = listed.at(level);
     if (all.size() <= most) {
@@ -158,6 +170,7 @@ final class CompletenessBuilder {
           PatchId judged = key.level().compareTo(level) < 0 ? key.parent() : key;
           if (judged.level() == level && !kept.has(judged)) {
             worsen(key.parent(), stateOf(key));
+            doubts.merge(key.parent(), doubts.getOrDefault(key, Doubt.NONE), Doubt::plus);
             listed.remove(key);
           }
         });
@@ -182,7 +195,8 @@ final class CompletenessBuilder {
         patches.noise().stated(missing.of(key)),
         patches.noise().stated(lapsed.of(key)),
         Math.max(mayBeCrowded(key) ? 1 : 0, hundredths),
-        stateOf(key));
+        stateOf(key),
+        doubts.getOrDefault(key, Doubt.NONE));
   }
 
   private boolean hasSpread(PatchId key) {
@@ -199,7 +213,7 @@ final class CompletenessBuilder {
   }
 
   private boolean numbered() {
-    return !missing.isEmpty() || !lapsed.isEmpty();
+    return !missing.isEmpty() || !lapsed.isEmpty() || !doubts.isEmpty();
   }
 
   /** Whether a tile's missing phones may all be in one small area, however few they are in it. */

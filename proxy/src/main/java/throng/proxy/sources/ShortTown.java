@@ -32,9 +32,7 @@ public record ShortTown(
 
   /** What is known of its phones. */
   public enum Kind {
-    /**
-     * They may have switched off. It is {@code null} for as long as a night would take to do that.
-     */
+    /** They may have switched off. It is {@code null}. */
     DOUBTED,
     /**
      * They are many and their run was killed, or it left next to nobody there. It is {@code false}.
@@ -80,7 +78,7 @@ public record ShortTown(
     return tile.andAbove().filter(each -> each.level() == level).findFirst();
   }
 
-  ShortTown with(String source, double least, long reachedMillis) {
+  ShortTown with(String source, long reachedMillis) {
     return new ShortTown(
         source, kind, level, longitude, latitude, least, lacking, due, kept, reachedMillis);
   }

@@ -42,9 +42,6 @@ final class ShortTowns {
   /** However long a feed was away, a patch that lacks this share has been left behind. */
   private static final double DESERTED = 0.9;
 
-  /** One that is down to this share of the phones that it kept has emptied of the others too. */
-  private static final double EMPTIED = 0.25;
-
   /** A surge is known as one within about so long. */
   private static final double GAINS_MILLIS = 60_000;
 
@@ -131,9 +128,6 @@ final class ShortTowns {
       town.patch(patches).ifPresent(patch -> await(patch, town));
       return;
     }
-    double drift =
-        town.kind() == Kind.DOUBTED ? Fall.drift(facts.millisSince(facts.previous())) : 0;
-    double least = town.least() - drift * town.due();
     // The phones of before an upgrade must run out before they can be missed.
     boolean early =
         town.kind() == Kind.INHERITED
@@ -145,10 +139,8 @@ final class ShortTowns {
             patch -> {
               long since = town.reachedMillis() > 0 ? town.reachedMillis() : facts.endMillis();
               boolean reached =
-                  now(patch) >= least
-                      || (town.kind() == Kind.DOUBTED && town.kept() >= least)
-                      || 2 * least < patches.noise().floor();
-              ShortTown next = town.with(name, least, reached ? since : 0);
+                  now(patch) >= town.least() || 2 * town.least() < patches.noise().floor();
+              ShortTown next = town.with(name, reached ? since : 0);
               if (early || facts.shed() || isShort(patch, next)) {
                 await(patch, next);
               } else if (town.kind() != Kind.INHERITED
@@ -210,14 +202,18 @@ final class ShortTowns {
     towns.merge(new Key(town.source(), town.kind(), patch), town, ShortTown::and);
   }
 
-  /** Whether most of those that it kept have since left it, or switched off, with no fault. */
+  /** Whether those that it kept have left it, or switched off, until too few remain to show. */
   private boolean hasEmptied(PatchId patch, ShortTown town) {
-    if (census == null || facts.shed() || town.kept() <= (1 - DESERTED) * town.due()) {
+    if (census == null || facts.shed() || isDeserted(town)) {
       return false;
     }
     double left =
         Math.max(had.get().of(patch), nowIn(withMarked.get(), patch, facts.counts().marked()));
-    return left < EMPTIED * town.kept() && patches.beyondNoise(town.kept() - left, 1);
+    return left < patches.noise().floor() && patches.beyondNoise(town.kept() - left, 1);
+  }
+
+  private static boolean isDeserted(ShortTown town) {
+    return town.kept() <= (1 - DESERTED) * town.due();
   }
 
   private String fullestSource() {
@@ -267,12 +263,8 @@ final class ShortTowns {
     } else if (census != null) {
       allowed = MOST_MISSING + Fall.drift(facts.endMillis() - census.millis());
       alone = sources.stream().flatMap(each -> each.senders.stream()).noneMatch(SenderJudge::isOut);
-      // Without the tables, only the total tells a few that are lacking from a few that have moved.
-      double inAll = had.get().of(Patches.WHOLE) - now(Patches.WHOLE);
+      // Without the tables, nothing tells phones that are lacking from phones that have moved.
       dents = fewer(source);
-      dents.forEach(
-          (key, dent) ->
-              dents.put(key, dent > Fall.LARGE * had.get().of(key) ? dent : Math.min(dent, inAll)));
     } else {
       return;
     }
@@ -283,8 +275,8 @@ final class ShortTowns {
     }
     towns.replaceAll(
         (key, town) ->
-            key.kind == Kind.LOST && patches.beyondNoise(dents.of(key.patch), 1)
-                ? town.keeping(now(key.patch))
+            key.kind != Kind.NOTED && patches.beyondNoise(dents.of(key.patch), 1)
+                ? town.keeping(key.kind == Kind.LOST ? now(key.patch) : kept(source, key.patch))
                 : town);
     List<PatchId> ground = where(dents, Math.min(DESERTED, allowed));
     double inTowns = ground.stream().mapToDouble(dents::of).sum();
@@ -295,7 +287,7 @@ final class ShortTowns {
       if (noted != null && hasEmptied(patch, noted)) {
         continue;
       }
-      double kept = Math.max(now(patch), noted == null ? 0 : noted.kept());
+      double kept = kept(source, patch);
       double due = now(patch) + dent;
       boolean many = ofSource || dent > Fall.drift(EpochFacts.WATCH_MILLIS) * due;
       boolean lost =
@@ -308,6 +300,12 @@ final class ShortTowns {
           patch,
           town(source.name(), kind, patch, due - Math.min(slack, dent / 2), known, due, kept));
     }
+  }
+
+  /** A patch's phones but for those that a source is giving up, though its train may have left. */
+  private double kept(SourceJudge source, PatchId patch) {
+    ShortTown noted = towns.get(new Key(source.name(), Kind.NOTED, patch));
+    return Math.max(now(patch), noted == null ? 0 : noted.kept());
   }
 
   /**
@@ -404,11 +402,15 @@ final class ShortTowns {
         .toList();
   }
 
-  /** Whether a patch lacks that share without those of its children that would show it alone. */
+  /**
+   * Whether a patch lacks that share without those of its children that show, or would show, it.
+   */
   private boolean lacksWhereThin(PatchId patch, PatchSums dents, double allowed) {
     double floor = patches.noise().floor();
     List<PatchId> full =
-        patches.children(patch).stream().filter(key -> allowed * now(key) > floor).toList();
+        patches.children(patch).stream()
+            .filter(key -> allowed * now(key) > floor || dents.of(key) > 0)
+            .toList();
     double dent =
         dents.of(patch) - full.stream().mapToDouble(key -> Math.max(floor, dents.of(key))).sum();
     double phones = now(patch) - full.stream().mapToDouble(this::now).sum();
@@ -472,15 +474,19 @@ final class ShortTowns {
             // One that lacks so few was found by its thin ground, which may be any of its source's.
             boolean thin = town.kept() > (1 - MOST_MISSING) * town.due();
             Set<PatchId> ground = Set.of(key.patch);
-            shortfall.serve(
-                thin && source != null ? source.own(ground, patches) : ground, blame(town));
+            shortfall.doubt(
+                thin && source != null ? source.own(ground, patches) : ground,
+                blame(town),
+                // Nobody hears of those who enter a deserted one.
+                any -> isDeserted(town) ? 0 : Math.max(town.lacking(), town.due() - town.kept()));
           }
         });
     for (SourceJudge source : sources) {
       List<SenderJudge> fallen = source.fallenSenders();
-      List<PatchId> ground = fallen.isEmpty() ? List.of() : where(fewer(source), MOST_MISSING);
+      PatchSums dents = fallen.isEmpty() ? patches.empty() : fewer(source);
+      List<PatchId> ground = where(dents, MOST_MISSING);
       if (!ground.isEmpty()) {
-        shortfall.serve(Set.copyOf(ground), State.FALLEN);
+        shortfall.doubt(Set.copyOf(ground), State.FALLEN, dents::of);
         fallen.forEach(source::blameFall);
       }
     }

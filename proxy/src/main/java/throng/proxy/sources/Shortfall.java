@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import throng.client.wire.Account;
 import throng.client.wire.Parcel;
+import throng.model.Build;
 import throng.model.Completeness;
 import throng.model.Completeness.State;
 import throng.model.SourceRule;
@@ -78,7 +79,10 @@ final class Shortfall {
 
   private final Set<Long> wereLapsing;
 
-  record Served(Set<PatchId> ground, State state) {}
+  /**
+   * @param phones how many it concerns in each of its patches, as held back; 0 if nobody can tell
+   */
+  record Served(Set<PatchId> ground, State state, double phones) {}
 
   Shortfall(Grounds grounds, List<SourceJudge> sources, ShortTowns towns, List<Long> lapsedBefore) {
     wereLapsing = Set.copyOf(lapsedBefore);
@@ -92,7 +96,12 @@ final class Shortfall {
     refill = new Refill(facts, patches);
 
     ExactSums out = new ExactSums(patches);
-    sources.forEach(each -> addMissing(each, out));
+    long newlyMissing =
+        sources.stream()
+            .mapToLong(
+                each -> SourceJudge.sum(each.those(Shortfall::isNewlyBehind), SenderCount::missing))
+            .sum();
+    sources.forEach(each -> addMissing(each, newlyMissing, out));
     towns.addLacking(out);
     senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.total())) > 0;
     out.add(ExactSums.placed(patches, counts.marked()));
@@ -149,8 +158,12 @@ final class Shortfall {
     return new ExactSums(patches).hold(Counted.LAPSED, ALL_SOURCES);
   }
 
-  /** Adds a source's missing phones, less those that usually run out. */
-  private void addMissing(SourceJudge source, ExactSums all) {
+  /**
+   * Adds a source's missing phones, less those that usually run out.
+   *
+   * @param newlyMissing those of all sources' senders that have only just fallen behind
+   */
+  private void addMissing(SourceJudge source, long newlyMissing, ExactSums all) {
     List<SenderJudge> behind = source.those(SenderJudge::owesPhones);
     if (SourceJudge.sum(behind, SenderCount::missing) == 0) {
       return;
@@ -160,12 +173,15 @@ final class Shortfall {
     behind.stream()
         .filter(each -> SourceMemory.isDoubted(each.last))
         .collect(Collectors.groupingBy(each -> each.last.group()))
-        .forEach((group, some) -> addAtMost(theirs, ground(source, group).missing(), some, some));
+        .forEach(
+            (group, some) ->
+                addAtMost(
+                    theirs,
+                    ground(source, group).missing(),
+                    some,
+                    (double) SourceJudge.sum(some, SenderCount::missing)));
     addAtMost(
-        theirs,
-        counts.ranOut(),
-        source.those(Shortfall::isNewlyBehind),
-        sources.stream().flatMap(each -> each.those(Shortfall::isNewlyBehind).stream()).toList());
+        theirs, counts.ranOut(), source.those(Shortfall::isNewlyBehind), (double) newlyMissing);
     double number = behind.stream().mapToDouble(each -> each.excused).sum() * facts.admittedShare();
     excused += number;
     double share =
@@ -187,11 +203,10 @@ final class Shortfall {
   }
 
   /**
-   * Adds some senders' share of some tiles' phones, which are summed {@code among} more senders.
+   * Adds some senders' share of some tiles' phones, which are of senders that miss {@code most} in
+   * all.
    */
-  private void addAtMost(
-      ExactSums sums, TileCounts tiles, List<SenderJudge> senders, List<SenderJudge> among) {
-    double most = (double) SourceJudge.sum(among, SenderCount::missing);
+  private void addAtMost(ExactSums sums, TileCounts tiles, List<SenderJudge> senders, double most) {
     if (most > 0) {
       double weight = senders.stream().mapToDouble(SenderJudge::allMissing).sum() / most;
       sums.add(new ExactSums(patches, tiles).map(some -> weight * Math.min(some, most)));
@@ -225,7 +240,7 @@ final class Shortfall {
         key ->
             key.andAbove().anyMatch(each -> held.faint(each) == 0)
                 || held.noisy(key) <= Subject.SLACK * (grounds.held().noisy(key) + absent.of(key)));
-    serve(ground, State.UNKNOWN);
+    doubt(ground, State.UNKNOWN, held::noisy);
   }
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
@@ -243,8 +258,9 @@ final class Shortfall {
             .anyMatch(each -> each.mayBeOff() && !SourceMemory.isDoubted(each.last))) {
           left.add(new ExactSums(patches, counts.ranOut()));
         }
-        Set<PatchId> theirs = patches.footprint(left.hold(Counted.LEFT, ALL_SOURCES).shown());
-        serve(theirs.isEmpty() ? source.area(patches) : theirs, State.FALLEN);
+        Layer held = left.hold(Counted.LEFT, ALL_SOURCES);
+        Set<PatchId> theirs = patches.footprint(held.shown());
+        doubt(theirs.isEmpty() ? source.area(patches) : theirs, State.FALLEN, held::of);
         source.blame(SourceRule.FALLEN, Double.NaN);
       }
       Set<PatchId> clear = source.lacks() ? source.own(ground, patches) : Set.of();
@@ -445,7 +461,16 @@ final class Shortfall {
 
   void serve(Set<PatchId> ground, State state) {
     if (!ground.isEmpty()) {
-      served.add(new Served(ground, state));
+      served.add(new Served(ground, state, 0));
+    }
+  }
+
+  /** Serves a state that concerns only so many phones in each patch. */
+  void doubt(Set<PatchId> ground, State state, ToDoubleFunction<PatchId> phones) {
+    boolean sized = facts.inVersion(Build.VERSION_8);
+    for (PatchId key : ground) {
+      double some = sized ? Math.max(0, phones.applyAsDouble(key)) : 0;
+      served.add(new Served(Set.of(key), state, some));
     }
   }
 
@@ -455,7 +480,7 @@ final class Shortfall {
 
   private State everywhere() {
     return served.stream()
-        .filter(each -> each.ground().contains(Patches.WHOLE))
+        .filter(each -> each.phones() == 0 && each.ground().contains(Patches.WHOLE))
         .map(Served::state)
         .reduce(State.COMPLETE, State::worse);
   }

@@ -34,13 +34,13 @@ final class Vacancy {
 
   /**
    * A source that was born after this time may be its own under a new name. Any other is a
-   * neighbour. A run that closes may have overlapped with its heir for any time.
+   * neighbour.
    */
   private long heirsFrom() {
     EpochFacts facts = source.facts();
     long newest = sender.word.newestMillis();
     long grown = source.before().marks().bornMillis() + facts.carryMillis();
-    return Math.min(newest, sender.closed ? grown : Math.max(grown, newest - facts.watchMillis()));
+    return Math.min(newest, Math.max(grown, newest - facts.watchMillis()));
   }
 
   /**

@@ -40,6 +40,10 @@ final class Vouching {
   private final Subject source;
   private final EpochFacts facts;
   private final Name name;
+
+  /** Its runs lived to the epoch's end, so that no batch of theirs was cut short. */
+  private final boolean sawEpochOut;
+
   private boolean dropped;
 
   /** Follows its rows' times, and notes those that were lost. */
@@ -47,6 +51,9 @@ final class Vouching {
     this.source = source;
     this.name = name;
     facts = source.facts();
+    sawEpochOut =
+        !accounts.all().isEmpty()
+            && accounts.all().stream().allMatch(each -> each.run().passed(facts.epoch()));
     SenderCount count = facts.countOf(last.id());
     long known = count.reporting() - count.newcomers();
     loyalty =
@@ -116,8 +123,12 @@ final class Vouching {
       throughMillis = ofSource.throughMillis();
     } else {
       // No row is due in a usual pause. The phones of its newest rows must still be missed.
+      long rest = facts.endMillis() - 1 - newestMillis();
+      long stands = Math.max(0, facts.carryMillis() - facts.epochMillis());
       long longest =
-          Math.min(source.longestPause(), Math.max(0, facts.carryMillis() - facts.epochMillis()));
+          Math.min(
+              source.longestPause(),
+              Math.max(stands, sawEpochOut && rest < facts.epochMillis() ? rest : 0));
       throughMillis =
           rhythm.throughMillis()
               + Math.min(longest, (rhythm.samples().size() > 1 ? rhythm : ofSource).surePause());

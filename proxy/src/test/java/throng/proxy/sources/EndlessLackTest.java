@@ -31,9 +31,6 @@ class EndlessLackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-131: time alone turns a town's lack into true",
-      withExceptions = AssertionError.class)
   void andStillIsTenMinutesLater() {
     world.live(60);
 
@@ -41,12 +38,21 @@ class EndlessLackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-131: a town's lack is forgotten when its other phones leave",
-      withExceptions = AssertionError.class)
   void orOnceMostOfItsOtherPhonesHaveLeft() {
     successor.standing.remove(TOWN, 7000);
     successor.with(tile(0, 0), 7000);
+    world.live(3);
+
+    assertThat(said()).isNotEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-131: a town's lack is forgotten when all its other phones leave",
+      withExceptions = AssertionError.class)
+  void orAllOfThem() {
+    successor.standing.remove(TOWN, 8280);
+    successor.with(tile(0, 0), 8280);
     world.live(3);
 
     assertThat(said()).isNotEqualTo(Coverage.COMPLETE);

@@ -286,16 +286,26 @@ class ExpectedFeedsTest extends TwoTowns {
     west.phones = west.phones * 95 / 100;
     run(100_000);
     assertThat(failed("city")).containsExactly(SourceRule.FALLEN);
+    assertThat(afterAnEveningAndADeploy()).as("the first's lack").isEqualTo(Coverage.FALLEN);
+
+    for (int epoch = 0; epoch < 40; epoch++) {
+      west.phones += 16;
+      run(10_000);
+    }
+    run(300_000);
+
+    assertThat(afterAnEveningAndADeploy()).isEqualTo(Coverage.COMPLETE);
+    unseen = epochsSinceFault();
+  }
+
+  private Coverage afterAnEveningAndADeploy() {
     for (int epoch = 0; epoch < 60; epoch++) {
       west.phones -= 8;
       run(10_000);
     }
-
     deploy(west);
     run(100_000);
-
-    unseen = epochsSinceFault();
-    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+    return now(west).said();
   }
 
   private void deploy(Town town) {

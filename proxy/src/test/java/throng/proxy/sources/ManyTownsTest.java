@@ -70,8 +70,7 @@ class ManyTownsTest {
   void theirSquaresAreNotAwaitedAtMoreThanTheyEverHad() {
     int tiles = 6 * Completeness.MAX_TILES;
     Census census = judge(SourceMemory.NONE, 1, tiles, 1000).memory().census();
-    List<ShortTown> towns =
-        IntStream.range(0, tiles / 2).mapToObj(at -> awaited(2 * at).with("", 900, 0)).toList();
+    List<ShortTown> towns = IntStream.range(0, tiles / 2).mapToObj(at -> awaited(2 * at)).toList();
     SourceMemory memory =
         new SourceMemory(
             List.of(), List.of(), List.of(), 0, List.of(), List.of(), census, towns, List.of());
@@ -85,7 +84,7 @@ class ManyTownsTest {
 
   private ShortTown awaited(int tile) {
     return ShortTown.in(
-        grid, PatchLevel.TILE, grid.servedTileBox(tile), "", Kind.LOST, 980, 0, 1000, 500);
+        grid, PatchLevel.TILE, grid.servedTileBox(tile), "", Kind.LOST, 900, 0, 1000, 500);
   }
 
   private Judgement judge(SourceMemory memory, long epoch, int tiles, int phonesOfEach) {

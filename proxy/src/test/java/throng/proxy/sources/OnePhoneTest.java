@@ -49,6 +49,8 @@ class OnePhoneTest {
     AMONG_NAMELESS_ROWS(29_680, 29_720, OnePhoneTest::namelessRows),
     IN_A_TOWN_THAT_A_KILL_DESERTED(0, 24, (world, moved) -> deploy(world, moved, false)),
     IN_A_TOWN_THAT_A_DEPLOY_HALVED(390, 410, (world, moved) -> deploy(world, moved, true)),
+    LEFT_BEHIND_BY_A_DEPLOY(140, 165, OnePhoneTest::leftBehind),
+    WITH_NO_ID(140, 165, OnePhoneTest::withNoId),
     MARKED_BESIDE_NAMELESS_ROWS(70, 90, OnePhoneTest::marks),
     LAPSED(0, 24, OnePhoneTest::lapses),
     AS_SHEDDING_EASES(0, 24, OnePhoneTest::easing),
@@ -120,6 +122,22 @@ class OnePhoneTest {
     move(old.standing, moved);
     world.live(3);
     world.deploy(old, closes, HERE, 400);
+  }
+
+  /** The moved phones are those that the successor lacks, so that they are the doubt's size. */
+  private static void leftBehind(TileWorld world, int moved) {
+    Run old = world.start("city").with(TOWN, 90_000).with(FAR, 2000).with(HERE, 2000);
+    move(old.standing, moved);
+    world.live(4);
+    world.deploy(old, true, Map.of(HERE, moved, FAR, 600 - moved));
+  }
+
+  private static void withNoId(TileWorld world, int moved) {
+    Run run = world.start("city").with(TOWN, 90_000).with(FAR, 2000).with(HERE, 2000);
+    world.live(4);
+    run.nameless.add(FAR, 600);
+    move(run.nameless, moved);
+    world.live(1);
   }
 
   private static void marks(TileWorld world, int moved) {
@@ -200,6 +218,8 @@ class OnePhoneTest {
     fields.put(name + " lapsed", (double) patch.lapsed());
     fields.put(name + " spread", (double) patch.spread());
     fields.put(name + " is " + patch.state(), 1.0);
+    fields.put(name + " doubted", (double) patch.doubt().phones());
+    fields.put(name + " may be " + patch.doubt().state(), 1.0);
   }
 
   /** The field by which the best threshold tells two worlds apart most often. */

@@ -354,6 +354,10 @@ class ShortTownsTest extends TwoTowns {
       east.phones -= leaveInAnEpoch;
       run(10_000);
     }
+    assertThat(now(east).said()).as("while it still lacks them").isEqualTo(Coverage.FALLEN);
+
+    east.phones = leaveInAnEpoch == 0 ? 6000 : 0;
+    run(60_000);
     unseen = epochsSinceFault();
 
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
@@ -372,9 +376,6 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-94: after lost tables, growth elsewhere hides under 15% of a town",
-      withExceptions = AssertionError.class)
   void growthElsewhereHidesNotEvenAnEighthAfterLostTables() {
     start(null);
     kill(west);

@@ -5,11 +5,12 @@ import static throng.proxy.sources.TileWorld.GRID;
 import static throng.proxy.sources.TileWorld.tile;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Box;
 import throng.model.Coverage;
 import throng.proxy.sources.TileWorld.Run;
@@ -59,19 +60,67 @@ class SmallFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-132: a village's nameless rows make any area around it false",
-      withExceptions = AssertionError.class)
   void soDoItsNamelessRows() {
     assertCompleteAfterAVillagesFault(true);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-132: a village that is awaited makes any area around it null",
-      withExceptions = AssertionError.class)
   void andThoseThatSwitchOffInADeploy() {
     assertCompleteAfterAVillagesFault(false);
+  }
+
+  /** A run is replaced by one that lacks some of a town, and an hour passes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLackIsWeighedByItsShareAndNeverForgotten(boolean closes) {
+    Random random = new Random(Long.getLong("seed", 1));
+    for (int life = 0; life < SECRETS / 4; life++) {
+      long secret = random.nextLong();
+      int town = random.nextInt(8000, 20_000);
+      boolean wasDoubted = false;
+      for (int lacking : List.of(town / 25, town / 8, town / 3, town * 2 / 3)) {
+        TileWorld world = new TileWorld(secret);
+        Run run = city(world).with(VILLAGE, town);
+        world.live(4);
+        world.deploy(run, closes, VILLAGE, lacking);
+        world.live(360);
+
+        List<Coverage> ofCity = world.readings(CITY, 12);
+        double share = lacking / (300_000.0 + town);
+        assertThat(world.readings(GRID.tileBox(VILLAGE), 12)).doesNotContain(Coverage.COMPLETE);
+        if (share < 0.009) {
+          assertThat(ofCity).as("%d of %d", lacking, town).containsOnly(Coverage.COMPLETE);
+        } else if (share > 0.02 || wasDoubted) {
+          assertThat(ofCity).as("%d of %d", lacking, town).doesNotContain(Coverage.COMPLETE);
+        }
+        wasDoubted = !ofCity.contains(Coverage.COMPLETE);
+      }
+    }
+  }
+
+  /** The rest of the service area's lack is too small to show, and is in a full district. */
+  @Test
+  void aVillageThatShowsItsLackDoubtsNoThinGroundElsewhere() {
+    for (int secret = 0; secret < SECRETS; secret++) {
+      TileWorld world = new TileWorld(secret);
+      Run run = city(world).with(CORNER, 1900).with(VILLAGE, 2100);
+      world.live(4);
+      world.deploy(run, true, Map.of(CORNER, 460, VILLAGE, 140));
+
+      assertThat(world.readings(GRID.tileBox(CORNER), 0)).last().isEqualTo(Coverage.FALLEN);
+      assertThat(world.readings(GRID.tileBox(tile(9, 9)), 0)).last().isEqualTo(Coverage.COMPLETE);
+    }
+  }
+
+  /** Nothing is heard of a crowd that gathers where no phone's reports come from. */
+  @Test
+  void butADesertedVillageHasNoSize() {
+    TileWorld world = new TileWorld(1);
+    Run run = city(world).with(VILLAGE, 400);
+    world.live(4);
+    world.deploy(run, false, VILLAGE, 400);
+
+    assertThat(world.readings(CITY, 0)).last().matches(Coverage::isIncomplete);
   }
 
   /** It is of about a thousandth of the city. */
@@ -87,6 +136,8 @@ class SmallFaultsTest {
     }
 
     assertThat(world.readings(CITY, 0)).last().isEqualTo(Coverage.COMPLETE);
+    assertThat(world.readings(GRID.extent(), 0)).last().isEqualTo(Coverage.COMPLETE);
+    assertThat(world.readings(GRID.tileBox(VILLAGE), 0)).last().isNotEqualTo(Coverage.COMPLETE);
   }
 
   private static Run city(TileWorld world) {

@@ -313,13 +313,18 @@ class SmallSignsTest {
   }
 
   @Test
-  void aDeployWhileAThirdOfThePhonesSwitchOffEndsComplete() {
+  void aDeployWhileAThirdOfThePhonesSwitchOffEndsCompleteOnceTheyAreBack() {
     towns.start(towns.cluster.feed("east"));
     towns.east.phones = PHONES * 2 / 3;
-    towns.town(Town.EAST, towns.east.phones, towns.runOf("east"));
+    Town next = towns.town(Town.EAST, towns.east.phones, towns.runOf("east"));
     towns.run(5000);
     towns.close(towns.east);
     towns.run(1_200_000);
+    assertThat(towns.failed("east")).containsExactly(SourceRule.FALLEN);
+
+    next.phones = PHONES;
+    towns.east.phones = PHONES;
+    towns.run(120_000);
 
     assertThat(towns.failed("east")).isEmpty();
   }

@@ -235,6 +235,14 @@ class SuccessorsTest {
         .isEqualTo(percent < 10 ? Coverage.COMPLETE : Coverage.FALLEN);
     deploy(towns.east, 15_000);
     towns.run(270_000);
+    if (percent == 10) {
+      assertThat(towns.now(towns.east).said()).as("until they are back").isEqualTo(Coverage.FALLEN);
+      while (towns.east.phones < 4 * PHONES) {
+        towns.east.phones += 20;
+        towns.run(10_000);
+      }
+      towns.run(30_000);
+    }
     assertCompleteNow();
     assertThat(towns.since(towns.east)).allMatch(Reading::whole);
   }

@@ -141,12 +141,17 @@ final class TileWorld {
    * Replaces a run with one that lacks some phones of a tile, and lives until those are given up.
    */
   Run deploy(Run old, boolean closes, int tile, int lacking) {
+    return deploy(old, closes, Map.of(tile, lacking));
+  }
+
+  /** The same, with the phones that it lacks of each of some tiles. */
+  Run deploy(Run old, boolean closes, Map<Integer, Integer> lacking) {
     old.closed = closes;
     live(1);
     old.sends = false;
     Run next = start(old.origin.source());
     for (int each : List.copyOf(old.standing.elementSet())) {
-      old.pass(next, each, old.standing.count(each) - (each == tile ? lacking : 0));
+      old.pass(next, each, old.standing.count(each) - lacking.getOrDefault(each, 0));
     }
     live(2);
     old.die();

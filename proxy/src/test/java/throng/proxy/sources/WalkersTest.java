@@ -90,9 +90,6 @@ class WalkersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-135: a source that closes beside a younger one seems to have been renamed",
-      withExceptions = AssertionError.class)
   void evenIfItCloses() {
     startStationFirst();
     stopStation(true);
