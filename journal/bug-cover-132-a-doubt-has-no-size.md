@@ -41,3 +41,9 @@ An area that cuts its districts gets no credit for their phones, so it may still
 
 **Tests.** `SmallFaultsTest`, in which `aLackIsWeighedByItsShareAndNeverForgotten` is seeded and holds both laws. `OnePhoneTest` compares the new fields, and has two lives in which the moved phone is part of a size.
 `PatchScanTest` holds the checker's sum to the gateway's, in 2,000 random areas.
+
+**Measured,** in virtual time and on new seeds. In `HealthyLivesTest`'s lives 100 to 105, none of 390 whole epochs was `false` or `null`.
+Of 25 seeds of `RandomFeedsTest`, 1000 and 1010 fail: an epoch near a restart of the proxies has no `coverage`, as in cover-133. Of six of `RandomLivesTest`, 1006 fails: a whole town has a `coverage` of 0.966, as in cover-67. All three fail without these rules too.
+
+`PromisesIT` ran once, on cores that others kept full. `coverageShowsWhatAnOverloadSheds` failed, with a `coverage` of 0.164 in an epoch that had counted 99%. That was neither traced nor run again. The other cases passed.
+What a sized doubt costs the judge and a gateway at a country's size has not been timed.
