@@ -29,6 +29,7 @@ final class BatchSettler {
   private final BitSet forgotten = new BitSet(0);
 
   private boolean closed;
+  private int aged;
 
   BatchSettler(
       PhoneEntries entries,
@@ -63,8 +64,14 @@ final class BatchSettler {
     for (int i = 0; i < batch.size; i++) {
       if ((batch.news[i] & PUT_OFF) == 0 && hasOnlyAged(old, batch.entries, i * WORDS)) {
         log.setNews(batch.numbers[i], batch.news[i] | UndoLog.ONLY_AGED);
+        aged++;
       }
     }
+  }
+
+  /** How many of those had done nothing but age. */
+  int aged() {
+    return aged;
   }
 
   private boolean hasOnlyAged(long[] old, long[] now, int at) {
