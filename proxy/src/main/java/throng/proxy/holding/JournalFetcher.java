@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,18 +22,29 @@ import throng.proxy.phones.Journal;
 import throng.proxy.wire.JournalProtocol;
 import throng.proxy.wire.JournalProtocol.PageRequest;
 
-/** Fetches a resting standby's {@link Journal}s, one page at a time from each tallier. */
+/**
+ * Fetches a resting standby's {@link Journal}s, one page at a time from each tallier, or a few if
+ * that takes long.
+ */
 final class JournalFetcher {
   /** Calls queue for so long behind a collection of garbage, on a link that has room. */
   private static final long MOMENT_MILLIS = 1000;
+
+  /** Pages in a row take their time for the round trips, and leave the link mostly idle. */
+  private static final int MOST_AT_ONCE = 3;
+
+  /**
+   * A journal goes beside the ones before it once it has waited one part in so many of its time.
+   */
+  private static final int WAITS_IN_PATIENCE = 10;
 
   private final Loop loop;
   private final PeerClient peers;
   private final BufferPool pool;
   private final long patienceMillis;
 
-  /** By tallier, the end of the last fetch that was asked for. */
-  private final Map<String, CompletableFuture<?>> lastFetches = new HashMap<>();
+  /** By tallier, the ends of the last fetches that were asked for, oldest first. */
+  private final Map<String, Deque<CompletableFuture<?>>> lastFetches = new HashMap<>();
 
   /** By tallier, since when every fetch has found calls queueing on its link. */
   private final Map<String, Long> backedUpSince = new HashMap<>();
@@ -59,14 +72,10 @@ final class JournalFetcher {
     Journal journal = new Journal(pool);
     CompletableFuture<Optional<Journal>> result = new CompletableFuture<>();
     Loop.Timer timer = loop.timeout(patienceMillis, () -> result.complete(Optional.empty()));
-    CompletableFuture<?> turn = lastFetches.getOrDefault(tallier, completedFuture(null));
     loop.when(
-        turn,
+        turnOf(tallier, result),
         ended -> ask(tallier, decision.epoch(), decided.table(), journal, result),
         never -> {});
-    CompletableFuture<?> ended = CompletableFuture.allOf(turn, result);
-    lastFetches.put(tallier, ended);
-    loop.when(ended, done -> lastFetches.remove(tallier, ended), never -> {});
     awaited.put(shard, result);
     return result.whenComplete(
         (found, never) -> {
@@ -76,6 +85,19 @@ final class JournalFetcher {
             journal.free();
           }
         });
+  }
+
+  private CompletableFuture<?> turnOf(String tallier, CompletableFuture<?> fetch) {
+    Deque<CompletableFuture<?>> last =
+        lastFetches.computeIfAbsent(tallier, unused -> new ArrayDeque<>());
+    CompletableFuture<?> alone = last.isEmpty() ? completedFuture(null) : last.getLast();
+    CompletableFuture<?> beside =
+        last.size() < MOST_AT_ONCE ? completedFuture(null) : last.remove();
+    last.add(CompletableFuture.allOf(alone, fetch));
+    CompletableFuture<Void> waited = new CompletableFuture<>();
+    return CompletableFuture.anyOf(
+        loop.hedged(alone, patienceMillis / WAITS_IN_PATIENCE, () -> waited.complete(null)),
+        CompletableFuture.allOf(waited, beside));
   }
 
   /** Waits for no more journals of a shard. */
