@@ -32,8 +32,9 @@ import org.slf4j.LoggerFactory;
 
 /** The real {@link Loop}: the one Netty thread that also reads and writes all of the sockets. */
 public final class NettyLoop implements Loop, AutoCloseable {
-  private static final int WORKERS =
-      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, FEWEST_WORKERS, 16);
+  private static final int MOST_WORKERS = 16;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int WORKERS = workersFor(CORES / 2);
   private static final long WORKER_IDLE_SECONDS = 60;
   private static final long STOP_SECONDS = 5;
 
@@ -41,7 +42,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("loop", true), NioIoHandler.newFactory());
   private final EventLoop thread = group.next();
-  private final ThreadPoolExecutor workers = pool("offload", WORKERS);
+  private final ThreadPoolExecutor workers;
 
   /**
    * Apart from the workers, so that messages and the work that they ask for can't crowd each other
@@ -67,9 +68,23 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   /** {@code onBroken} is given whatever a task throws. */
   public NettyLoop(long clockOffsetMillis, Consumer<Throwable> onBroken) {
+    this(clockOffsetMillis, onBroken, WORKERS);
+  }
+
+  private NettyLoop(long clockOffsetMillis, Consumer<Throwable> onBroken, int threads) {
+    workers = pool("offload", threads);
     this.clockOffsetMillis = clockOffsetMillis;
     this.onBroken = onBroken;
     pulses = repeatInStep(RunningClock.PULSE_MILLIS, running::pulse);
+  }
+
+  /** The same for a node whose work is nearly all offloaded, so that it may use every core. */
+  public static NettyLoop onAllCores(long clockOffsetMillis, Consumer<Throwable> onBroken) {
+    return new NettyLoop(clockOffsetMillis, onBroken, workersFor(CORES));
+  }
+
+  private static int workersFor(int cores) {
+    return Ints.constrainToRange(cores, FEWEST_WORKERS, MOST_WORKERS);
   }
 
   /**
@@ -286,6 +301,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public int workers() {
-    return WORKERS;
+    return workers.getCorePoolSize();
   }
 }

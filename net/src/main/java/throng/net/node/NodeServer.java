@@ -94,7 +94,10 @@ public final class NodeServer implements AutoCloseable {
     versions = VersionCheck.ofNode(self.role(), settings.catalog(), data, this::refused);
     parameters = ParameterCheck.ofNode(settings.parameters(), data, this::refused);
     lock = lock(data);
-    loop = new NettyLoop(settings.clockOffsetMillis(), this::broken);
+    loop =
+        self.role() == Role.GATEWAY
+            ? NettyLoop.onAllCores(settings.clockOffsetMillis(), this::broken)
+            : new NettyLoop(settings.clockOffsetMillis(), this::broken);
     dispatcher = new Dispatcher(loop::bug);
     Greeting greeting =
         new Greeting(
