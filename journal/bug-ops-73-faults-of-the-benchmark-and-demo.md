@@ -6,4 +6,7 @@
 - `demo` can lose a port that it has just chosen ([the run](upgrade-to-0.7.0.md)).
 - A repeated heat map is 20 times slower than in 0.6.0, by `./study ReadBenchmark` ([the timings](timings-of-0.7.0.md)).
 
-**Open.** None is traced, no fix was tried, and no test shows them.
+**The heat map is fixed.** Release 0.6.0 made a map of counts, whose hours a gateway keeps. A map that is [summed by tile](heat-maps-by-tile.md) kept nothing.
+[`CellMeanCache`](the-interfaces.md#heat-maps-that-are-asked-again) now keeps each cell's hours, and `PeriodMapTest.aMapThatIsMovedReadsOnlyWhatIsNewToItsKey` counts the reads.
+
+**Open.** The other two are not traced, no fix was tried, and no test shows them.

@@ -18,7 +18,7 @@ The city with history, 0.7.0 (498f10e2) and 3977e758 in turn, on an otherwise id
 
 No count failed, and every checked answer was right. Every run of the new code waited longer for its host, so its latencies say little. But in its quietest run storage still took 60% more, with the gateway level and the proxies up 4%.
 
-**The likely cause,** not measured: the benchmark kills a storage server, and the refill [checks every segment again](bug-core-71-repair-copies-unchecked.md). A run with no fault would tell.
-The other suspects are [the queue of sums](bug-core-70-large-sums-starve-small-counts.md), and [a gateway's smaller caches](bug-core-66-boards-end-a-gateway.md), which would send storage more questions.
+**The cause:** the benchmark kills a storage server, and the refill [checks every segment again](bug-core-71-repair-copies-unchecked.md). [That takes 0.27 to 0.32 cores](checking-segments-faster.md) of the 0.25 to 0.50 that were added.
+The other suspects, [the queue of sums](bug-core-70-large-sums-starve-small-counts.md) and [a gateway's smaller caches](bug-core-66-boards-end-a-gateway.md), were not timed.
 
 The country was not timed, so the cost of [the account of memory](one-account-of-memory.md) and of [flows' trails](flows-trails.md) on a report's path is not known.
