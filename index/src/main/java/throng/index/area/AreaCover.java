@@ -39,7 +39,9 @@ public final class AreaCover {
   AreaCover(Area area) {
     this.area = area;
     grid = area.frame().grid();
-    patches = Suppliers.memoize(() -> new PatchCover(grid, this::measure));
+    patches =
+        Suppliers.memoize(
+            () -> new PatchCover(grid, area.shape().envelope().outerBox(), this::measure));
     Rectangle around = area.shape().envelope();
     int lastRow = grid.tileRowAt(around.north());
     for (int row = grid.tileRowAt(around.south() - 1); row <= lastRow; row++) {

@@ -1,12 +1,7 @@
 package throng.index.area;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
 import com.google.common.base.Suppliers;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -32,9 +27,14 @@ public final class PatchCover {
 
   /** Takes the part of any box that is in the area, which is over 0 if they overlap at all. */
   public PatchCover(Grid grid, ToDoubleFunction<Box> shareOfBox) {
+    this(grid, grid.extent(), shareOfBox);
+  }
+
+  /** The same for an area that lies within a box, which spares measuring all other districts. */
+  PatchCover(Grid grid, Box around, ToDoubleFunction<Box> shareOfBox) {
     this.grid = grid;
     this.shareOfBox = shareOfBox;
-    serviceArea = ground(0, grid.extent(), this::districts);
+    serviceArea = ground(0, grid.extent(), () -> districts(around));
   }
 
   /** {@code holdback} is the epoch's setting. */
@@ -105,27 +105,26 @@ public final class PatchCover {
   }
 
   /** Only those that the area overlaps, since a country has thousands, and its rest is not used. */
-  private List<Ground> districts() {
-    return IntStream.range(0, grid.districts())
+  private List<Ground> districts(Box around) {
+    return grid.districtsAround(around)
         .mapToObj(id -> ground(id, grid.districtBox(id), () -> squares(id)))
         .filter(district -> district.share > 0)
         .toList();
   }
 
   private List<Ground> squares(int district) {
-    List<Ground> squares = new ArrayList<>();
-    tilesIn(grid.districtBox(district))
-        .boxed()
-        .collect(groupingBy(grid::quarterPatch, TreeMap::new, toList()))
-        .forEach(
-            (patch, tiles) ->
-                squares.add(
-                    ground(Grid.tileOfPatch(patch), grid.patchBox(patch), () -> tiles(tiles))));
-    return squares;
+    return tilesIn(grid.districtBox(district))
+        .filter(tile -> Grid.tileOfPatch(grid.quarterPatch(tile)) == tile)
+        .mapToObj(this::square)
+        .toList();
   }
 
-  private List<Ground> tiles(List<Integer> ids) {
-    return ids.stream().map(id -> ground(id, grid.servedTileBox(id), List::of)).toList();
+  private Ground square(int firstTile) {
+    Box box = grid.patchBox(grid.quarterPatch(firstTile));
+    return ground(
+        firstTile,
+        box,
+        () -> tilesIn(box).mapToObj(id -> ground(id, grid.servedTileBox(id), List::of)).toList());
   }
 
   private IntStream tilesIn(Box box) {
