@@ -10,7 +10,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import throng.model.Epochs;
+import throng.model.Node;
+import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
@@ -30,7 +34,10 @@ final class JournalStore {
   private static final int RESTS_A_STANDBY = 2;
 
   private final String self;
+  private final String host;
   private final Loop loop;
+  private final Supplier<List<Node>> proxies;
+  private final BooleanSupplier linksAreShort;
   private final long patienceMillis;
   private final Map<String, Queue<Rest>> rests = new HashMap<>();
 
@@ -40,7 +47,10 @@ final class JournalStore {
   private CompletableFuture<Void> nextDecision = new CompletableFuture<>();
   private long decided = Epochs.NONE;
 
-  JournalStore(NodeContext context) {
+  JournalStore(NodeContext context, Supplier<List<Node>> proxies, BooleanSupplier linksAreShort) {
+    this.proxies = proxies;
+    this.linksAreShort = linksAreShort;
+    host = context.self().host();
     self = context.self().name();
     loop = context.loop();
     patienceMillis = JournalFetcher.patienceMillis(context);
@@ -48,7 +58,13 @@ final class JournalStore {
     context.router().on(JournalProtocol.FETCH, this::serve);
   }
 
+  /** Journals add a quarter to what a proxy sends, so on short links the standby scans instead. */
   private Empty note(Rest rest) {
+    if (linksAreShort.getAsBoolean()
+        && proxies.get().stream()
+            .anyMatch(proxy -> proxy.name().equals(rest.standby()) && !proxy.host().equals(host))) {
+      throw new CallException(CallException.Code.UNAVAILABLE, "reports need this proxy's links");
+    }
     rests
         .computeIfAbsent(rest.standby(), unused -> EvictingQueue.create(RESTS_A_STANDBY))
         .add(rest);

@@ -175,7 +175,7 @@ final class RestingShards {
         peers.call(
             tallier, JournalProtocol.REST, new JournalProtocol.Rest(self.name(), after, shards)),
         agreed -> {},
-        // A proxy of an earlier release refuses.
+        // A proxy refuses if its links are short, or if it is of an earlier release.
         failure -> chosen.values().removeAll(Set.of(tallier)));
   }
 
