@@ -57,7 +57,7 @@ The *ramp* admits 30% of the phones, and then a tenth more in each epoch.
 | Watched squares in blocks of 8 by 8, with a mask for each page, to take less of the cache | 1.05. Its bit count cost more than the misses that it saved, on a processor with 260 MB of cache. It is in the history, beside this file's first commit. |
 | Reading parcels straight into the arena | Not built. The profile has 10 ns in that copy, and it makes a quarter of the garbage: 3% in all. A batch outlives its call's buffer, in the queue for copies and in the copies that are owed. |
 | Rows of 16 bytes for phones at rest | Not built. It would save 27% of 82 ns, and packing twice and unpacking twice would take over half of that back, by estimate. |
-| A short cut for new phones | Not built. It would write the rule a second time, for about 120 ns of a new phone's 500 to 700. |
+| A short cut for new phones | Not built then, since it seemed to write the rule a second time. [It need not](cheap-new-phones.md). |
 | Resting on a network's feed | Following takes 110 ns and writing 120, where a second scan takes about 750, by estimate. But a takeover settles twelve phones for each report, and `Takeovers` has no measure of that. |
 
 ## The second trial
