@@ -128,7 +128,8 @@ def read(report, result):
     for case in ElementTree.parse(report).iter("testcase"):
         class_name = case.get("classname").partition("$")[0]
         name = case.get("name")
-        result.times[timed_as(class_name, name.partition("(")[0])] += float(case.get("time"))
+        seconds = float(case.get("time").replace(",", ""))  # JUnit groups thousands
+        result.times[timed_as(class_name, name.partition("(")[0])] += seconds
         faults = case.findall("failure") + case.findall("error")
         if faults:
             result.failures.append(f"{class_name} {name}\n{faults[0].text}")
