@@ -20,17 +20,20 @@ The transport has 40% of the city's loop, and CBOR 8%. No other function has 2%.
 
 | Change | Its own gain |
 |---|---|
-| **The cloak**, with the same bytes | 1,486 ms an epoch became 793, in single runs of `./study CloakBenchmark country 24000000` |
-| Of that: bounds settle most draws, a level is swept once, plots are summed by tile, and one cipher serves a task | 959 |
-| Then: an entry is read with no branch, and only used pools are cleared | 793 |
+| **The cloak**, with the same bytes | `./study CloakBenchmark country 24000000`, three of each side by side: 1,280, 1,446 and 1,499 ms an epoch became 629, 720 and 871 |
+| Of that: bounds settle most draws, a level is swept once, plots are summed by tile, and one cipher serves a task | 1,486 to 959, in single runs |
+| Then: an entry is read with no branch, and only used pools are cleared | 959 to 793, likewise |
 | **The loop:** timers run in step, and an idle connection is probed once a second | 295 became 250, and 470 wakings a second 354. With it, a codec keeps its reader. Not timed apart. |
 | **The ledger:** a caller's chain is checked once for its connection, and sound voters are asked every 2 s | 154 became 129 |
 | The JVM's timers, and the metrics' exemplars | 9 became 4. A storage server wakes 16 times a second for 21, with the probes that now come together. |
 | **A drill of the judge** | Its thread takes 510 ms for a first country, for 700 to 800, where a warm one takes 380. With the compilers it is 1.1 s for 1.7. The warm-up takes 2.5 CPU-seconds more. |
-| The next notice is signed ahead | Not timed. It had waited for a worker behind the standbys' journals. |
+| The next notice is signed ahead | Not timed apart. It had waited for a worker behind the standbys' journals. |
 | A census finds its fullest patches by a threshold | 19 ms of a judge's 200 during a ramp, by the profile |
 
 The city's figures are of old and new clusters side by side, once. All of the proxies' CPU fell by 9% in the third minute, and by 3% over the second and third.
+
+The country was run once more, at `e1609b71`, which has other work on the scans too. Its cloak ended 0.13 to 0.18 s after the tallies were gathered, for 0.25 to 0.54. Its loop took 610 to 640, and Raft 150.
+A report cost 947 ns for 1,218, and an epoch was countable after 2.07 s for 2.45. The notice took 20 to 80 ms for 55 to 115. From the last block to the count still took 0.34 to 0.64 s.
 
 **Bounds on a draw.** Only whole groups leave a pool, and most pools are far from a group's edge. A block's first byte bounds its knot, so 14 look-ups mostly settle a draw that took 14 quantiles. If the bounds differ, it is made exactly.
 
@@ -59,3 +62,4 @@ A JSON feed's calls are not counted as under way, so a queue of those alone is f
   A heartbeat of Ratis passes about nine threads, and its period is tied to the election's timeout.
 - **From the last block to the count** took 0.33 to 0.49 s: 0.12 to 0.18 to judge, 0.04 to decide, and 0.16 to 0.32 for storage's four rounds, each with its sync.
   The promises fix those rounds' order. The judge makes about 40 passes over its patches on one thread, and waits for memory.
+  On nine machines with 300 million phones, shedding much of the time, it took about 0.4 s, and 1.75 s in a new sealer's first epoch. That build had the new cloak, but no drill of the judge.
