@@ -3,8 +3,11 @@ package throng.cluster;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import throng.net.DirectMemory;
 
 /**
  * How a proxy's memory is divided. Most of it is beside the heap, where rows and tables are. See
@@ -29,21 +32,16 @@ final class ProxyMemory {
 
   private static final Pattern HEAP_SIZE =
       Pattern.compile("-Xm[sx].*|-XX:(Max|Initial)(HeapSize|RAMPercentage|RAMFraction)=.*");
-  private static final Pattern MAX_RAM =
-      Pattern.compile("-XX:MaxRAM=([0-9]{1,15})([kmgt]?)", Pattern.CASE_INSENSITIVE);
 
   private final long bytes;
   private final boolean heapIsGiven;
+  private final OptionalLong givenHeap;
 
   /** It has so many bytes, unless the operator's options say otherwise. */
   ProxyMemory(long usualBytes, List<String> given) {
     heapIsGiven = given.stream().anyMatch(HEAP_SIZE.asMatchPredicate());
-    bytes =
-        given.stream()
-            .map(MAX_RAM::matcher)
-            .filter(Matcher::matches)
-            .map(ProxyMemory::size)
-            .reduce(usualBytes, (earlier, later) -> later);
+    givenHeap = lastSize(given, "-Xmx|-XX:MaxHeapSize=");
+    bytes = lastSize(given, "-XX:MaxRAM=").orElse(usualBytes);
   }
 
   /** What each of so many proxies has of the machine of a local cluster. */
@@ -52,18 +50,19 @@ final class ProxyMemory {
     return Math.max(share, Math.min(machineBytes, FIXED_HEAP_BYTES));
   }
 
-  /** Beside a heap that the operator has sized, the JVM allows as much again. */
+  /** Beside a heap that the operator has sized, it has as much again. */
   List<String> options() {
     if (heapIsGiven) {
-      return List.of("-XX:MaxRAMPercentage=50");
+      return Stream.concat(
+              Stream.of("-XX:MaxRAMPercentage=50"),
+              givenHeap.stream().mapToObj(heap -> direct(heap, 0)))
+          .toList();
     }
     long needed = Math.min(bytes / 2, FIXED_HEAP_BYTES + bytes / GROWING_HEAP_PART);
     long heap = Math.max(bytes / HEAP_PART, needed);
     long spare = Math.max(bytes / SPARE_PART, LEAST_SPARE_BYTES);
     return List.of(
-        "-XX:MaxRAM=" + bytes,
-        percentage("Max", heap),
-        "-XX:MaxDirectMemorySize=" + Math.max(heap, bytes - heap - spare));
+        "-XX:MaxRAM=" + bytes, percentage("Max", heap), direct(heap, bytes - heap - spare));
   }
 
   /** A heap that starts as a part of the memory, within bounds. It yields to a smaller maximum. */
@@ -74,6 +73,20 @@ final class ProxyMemory {
   private String percentage(String which, long heapBytes) {
     double percent = Math.min(100, 100.0 * (double) heapBytes / (double) bytes);
     return String.format(Locale.ROOT, "-XX:%sRAMPercentage=%.3f", which, percent);
+  }
+
+  private static String direct(long heapBytes, long leftBytes) {
+    return "-XX:MaxDirectMemorySize=" + Math.max(heapBytes + DirectMemory.SLACK_BYTES, leftBytes);
+  }
+
+  /** The JVM goes by the last of the options that match. */
+  private static OptionalLong lastSize(List<String> given, String names) {
+    Pattern option = Pattern.compile("(?:" + names + ")([0-9]{1,15})([kmgtKMGT]?)");
+    return given.stream()
+        .map(option::matcher)
+        .filter(Matcher::matches)
+        .mapToLong(ProxyMemory::size)
+        .reduce((earlier, later) -> later);
   }
 
   private static long size(Matcher option) {

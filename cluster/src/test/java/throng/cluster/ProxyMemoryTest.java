@@ -23,10 +23,17 @@ class ProxyMemoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-Xmx20g", "-Xms12g", "-XX:MaxRAMPercentage=40", "-XX:MaxHeapSize=4g"})
+  @ValueSource(strings = {"-Xms12g", "-XX:MaxRAMPercentage=40"})
   void aHeapThatIsGivenHasNoMoreThanItsOwnSizeBesideIt(String option) {
     assertThat(new ProxyMemory(32 * GB, List.of(option)).options())
         .containsExactly("-XX:MaxRAMPercentage=50");
+  }
+
+  /** Without that, a proxy of 192 MB whose account was full ran out of buffers. */
+  @Test
+  void aSmallHeapHasSlackBesideIt() {
+    assertThat(new ProxyMemory(32 * GB, List.of("-Xmx20g", "-Xmx192m")).options())
+        .contains("-XX:MaxDirectMemorySize=" + (448L << 20));
   }
 
   @Test
