@@ -93,5 +93,5 @@ started with under a day of history. A cold page cache was not measured.
 ## What is left
 
 The first second or so after ready is still slow: HTTP and TLS are not rehearsed. A gateway that started before the cluster had data
-has nothing to rehearse on, and meets its first load cold; `bench` shows that as `warmup_count_ms`. One core that is
+rehearses only [a country's arithmetic](bug-core-86-a-cold-gateway-refuses-counts.md), and otherwise meets its first load cold; `bench` shows that as `warmup_count_ms`. One core that is
 shared with other work can't carry 1,000 counts a second, warm or not.
