@@ -22,6 +22,8 @@ Only the last was built. The others were ruled out by counting.
 
 ## The account
 
+The sizes here are those of its first version. [They have since grown](most-of-the-machine.md).
+
 `MemoryAccount` has four fifths of the heap's size, beside the heap. The rest of the direct memory is the network's. The pool notes each page and parcel there.
 Each kind of work may fill it to a level of its own, so what can best be done without stops first.
 
@@ -74,7 +76,6 @@ In a shorter run of the same load, the most that a full collection left fell fro
 ## What is not in the account
 
 - The tally's cells, verdicts, the places' index and the ledger are on the heap with no reservation. So is what a decided epoch adds to flows, up to 64 bytes for each phone that leaves its table. With 20,000 places a proxy needs about 60 MB before any report.
-- The network's budgets add up to more than the fifth that is left to it.
 
 ## A voter that dies beside a lost site
 
