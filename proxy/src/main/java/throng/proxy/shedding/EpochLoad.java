@@ -163,6 +163,7 @@ final class EpochLoad {
         large && (behind || leapt) ? 0 : Math.round(tallyMillis),
         Math.round(reserve * busyMillis),
         share < Shedding.ALL,
-        behind);
+        behind,
+        added > 0);
   }
 }

@@ -23,8 +23,11 @@ final class LinkPace {
   /** A queue that stands so long has made reports late, whatever its cause. */
   private static final long LASTING_MILLIS = 8000;
 
-  /** The rest is for tallies, journals, the ledger, and the share of a proxy that is slow. */
-  private static final double USED = 0.4;
+  private static final double THIN_USED = 0.4;
+  private static final double FAST_USED = 0.9;
+
+  /** Links that carry so many reports pass the least window of copies in a tenth of a second. */
+  private static final double SEALING_A_MILLI = 800;
 
   /** So much is used to keep an epoch whole. */
   private static final double USED_IF_WHOLE = 0.8;
@@ -48,7 +51,7 @@ final class LinkPace {
 
   private final long epochMillis;
 
-  /** Of each second since the last plan. Like all rates here, they are in reports an epoch. */
+  /** Of each of the last epoch's seconds. Like all rates here, they are in reports an epoch. */
   private final DoubleList rates = new DoubleArrayList();
 
   private LinkUse sampled = LinkUse.NONE;
@@ -60,10 +63,13 @@ final class LinkPace {
   private boolean backedUp;
   private boolean outgrown;
 
-  /** The rows since the last plan that met no queue, and those of the epoch's time before. */
-  private long unqueued;
+  private long rowsAtPlan;
 
-  private long unqueuedBefore;
+  /** Those between the last two plans. */
+  private long rowsBefore;
+
+  /** The rows since the last plan that met no full links. */
+  private long unqueued;
 
   /** The most of those in any epoch. */
   private long mostUnqueued;
@@ -79,7 +85,10 @@ final class LinkPace {
   /** That queue lowers the limit no further, until it has lasted. */
   private double floor;
 
+  /** Whether no queue has been measured since the last plan, and none in the time before. */
   private boolean calm = true;
+
+  private boolean calmBefore = true;
   private long reports = Pace.UNLIMITED;
 
   LinkPace(long epochMillis) {
@@ -88,7 +97,7 @@ final class LinkPace {
 
   void took(int more) {
     rows += more;
-    unqueued += backedUp ? 0 : more;
+    unqueued += isMeasuring() ? 0 : more;
   }
 
   void note(LinkUse use, long now) {
@@ -116,15 +125,39 @@ final class LinkPace {
     return backedUp;
   }
 
-  /** Whether that has lasted, so that even the usual load does not fit. */
-  boolean isOutgrown() {
-    return outgrown;
+  /**
+   * Whether a queue, in an epoch that was to have so many reports, shows that they don't fit. With
+   * many feeds one stands on links that have time to spare. And one that moves faster than the load
+   * drains by itself, unless an earlier queue made that forecast too low.
+   */
+  boolean areFull(double planned, boolean shed, long now) {
+    double lately = rates.doubleStream().skip(Math.max(0, rates.size() - 2)).max().orElse(0);
+    return queueRate(now) >= usable(lately)
+        && (outgrown || (shed && (!calm || !calmBefore || queueRate(now) < planned)));
+  }
+
+  /** Whether a queue moves faster than the limit allows. */
+  boolean carryTooMuch(long now) {
+    return queueRate(now) > (double) reports;
+  }
+
+  /** The rest is for tallies, journals and the ledger, whose share of a thin link is larger. */
+  private double usable(double rate) {
+    return Math.max(THIN_USED * rate, FAST_USED * rate - SEALING_A_MILLI * epochMillis);
+  }
+
+  private boolean isMeasuring() {
+    return measuredSince == fullSince;
+  }
+
+  private double queueRate(long now) {
+    return (double) (rows - rowsWhenFull) * epochMillis / (double) (now - fullSince);
   }
 
   /** While it is backed up, in an epoch that was to have so many reports. */
-  void measure(long now, double planned) {
-    double rate = (double) (rows - rowsWhenFull) * epochMillis / (double) (now - fullSince);
-    if (measuredSince != fullSince) {
+  void measure(double planned, long now) {
+    double rate = queueRate(now);
+    if (!isMeasuring()) {
       measuredSince = fullSince;
       carried = 0;
       bestSecond = 0;
@@ -132,10 +165,10 @@ final class LinkPace {
       // A queue that moves more slowly than the load before it is a stall, which shedding can't
       // end.
       floor = USUAL_ROOM * planned;
-      floor = rate > unqueuedBefore ? Math.min(floor, (double) unqueuedBefore) : floor;
+      floor = rate > (double) rowsBefore ? Math.min(floor, (double) rowsBefore) : floor;
     }
     carried = Math.max(carried, rate);
-    reports = (long) Math.max(outgrown ? 0 : floor, USED * carried);
+    reports = (long) Math.max(outgrown ? 0 : floor, usable(Math.max(carried, upperQuartile())));
     calm = false;
   }
 
@@ -144,22 +177,24 @@ final class LinkPace {
     mostUnqueued = Math.max(mostUnqueued, unqueued);
     carried *= PROBE;
     double rate = Math.max(carried, upperQuartile());
-    if (reports != Pace.UNLIMITED && !backedUp) {
+    if (reports != Pace.UNLIMITED && !isMeasuring()) {
       double most =
-          Doubles.max((double) reports, MOST_RISE * (double) mostUnqueued, USED * bestSecond);
+          Doubles.max((double) reports, MOST_RISE * (double) mostUnqueued, usable(bestSecond));
       // Feeds that were held back make a forecast too low.
-      boolean fits = calm && forecast <= Math.min(most, USED_IF_WHOLE * rate);
-      reports = fits ? Pace.UNLIMITED : (long) Math.min(most, USED * rate);
+      boolean fits =
+          calm && forecast <= Math.min(most, Math.max(USED_IF_WHOLE * rate, usable(rate)));
+      reports = fits ? Pace.UNLIMITED : (long) Math.min(most, usable(rate));
     }
     LOG.debug(
         "links took {} reports with no queue, have time for {}, and carried {} when last full",
         unqueued,
         (long) upperQuartile(),
         (long) carried);
-    unqueuedBefore = unqueued;
+    rowsBefore = rows - rowsAtPlan;
+    rowsAtPlan = rows;
     unqueued = 0;
-    calm = !backedUp;
-    rates.clear();
+    calmBefore = calm;
+    calm = !isMeasuring();
   }
 
   /** Scans and sealing slow copies for up to three quarters of the time. */

@@ -138,7 +138,8 @@ final class NewPhones {
    */
   private double allowedMillis(EpochLoad load, double unknown) {
     double had = load.earlyMillisAShare * Math.min(load.share, load.projectedShare);
-    double millis = Math.max(had + load.leftMillis, unknown > 0 ? 0 : load.leftAtFirstScan);
+    double millis =
+        Math.max(had + load.leftMillis, unknown > 0 ? 0 : (double) load.leftAtFirstScan);
     return Math.min(EARLY * epochMillis, Math.max(Pace.tallyMillis(epochMillis) / 2.0, millis));
   }
 
@@ -182,6 +183,17 @@ final class NewPhones {
   private static boolean isTooLateToShed(EpochLoad load) {
     return SHED_REPORTS * load.scanned
         > (1 + LEAST_EXTRA_REPORTS) * (load.projected - load.scanned);
+  }
+
+  /**
+   * The highest share that a pace of known phones allows, were new ones as cheap as they can be.
+   */
+  static double highestShare(EpochLoad load, double reports, long pace) {
+    double readmitting = LEAST_EXTRA_REPORTS * load.phonesBefore;
+    return Math.max(
+        load.shareBefore,
+        (Shedding.ALL * (double) pace + load.shareBefore * readmitting)
+            / Math.max(1, reports + readmitting));
   }
 
   private double shareInTime(EpochLoad load, double reports, double unknown, long limit) {

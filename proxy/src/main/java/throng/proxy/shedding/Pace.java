@@ -35,6 +35,9 @@ final class Pace {
   /** Past so many times an epoch's reports, the pace rises only by the root of the spare time. */
   private static final double PROPORTIONAL_RISE = 2.5;
 
+  /** Epochs of one size differ by less. */
+  private static final double RISE = 1.1;
+
   private static final int TELLING_TIMES_FEW = 10;
 
   private final long fewReports;
@@ -55,9 +58,20 @@ final class Pace {
    * @param tallyMillis for how long the epoch waited for this proxy's tallies
    * @param busyMillis of all its scans: early and late, as tallier and as standby
    * @param behind whether it was in a backlog
+   * @param rising whether its reports allow for the many phones that it added
    */
-  record Work(long reports, long tallyMillis, long busyMillis, boolean shed, boolean behind) {
+  record Work(
+      long reports,
+      long tallyMillis,
+      long busyMillis,
+      boolean shed,
+      boolean behind,
+      boolean rising) {
     static final Work NONE = new Work(0, 0, 0, false, false);
+
+    Work(long reports, long tallyMillis, long busyMillis, boolean shed, boolean behind) {
+      this(reports, tallyMillis, busyMillis, shed, behind, false);
+    }
 
     boolean inBacklog() {
       return shed && behind;
@@ -109,7 +123,7 @@ final class Pace {
     List<Work> all = new ArrayList<>(last);
     Work before = getLast(last);
     for (Work work : underWay) {
-      if (overran(steady(work, before))) {
+      if (overran(steady(work, before)) || roseTooFar(steady(work, before), before)) {
         all.add(steady(work, before));
       }
       before = work;
@@ -119,7 +133,10 @@ final class Pace {
     long trusted = 0;
     for (Work work : all) {
       if (overran(work)) {
-        believed.removeIf(earlier -> reportsInTime(earlier) >= work.reports);
+        believed.removeIf(
+            earlier -> reportsInTime(earlier) >= work.reports || supersedes(work, earlier));
+        trusted = 0;
+      } else if (believed.removeIf(earlier -> supersedes(work, earlier))) {
         trusted = 0;
       } else if (work.shed && !isSmall(work)) {
         trusted = room(work) > 1 && !work.inBacklog() ? (long) (trust * proved) : 0;
@@ -132,6 +149,19 @@ final class Pace {
     return believed.stream()
         .mapToLong(this::reportsInTime)
         .reduce(Math.max(fewReports, trusted), Math::max);
+  }
+
+  /** Larger epochs leave scans less of the cores, so a smaller one's promise yields to them. */
+  private boolean supersedes(Work work, Work earlier) {
+    return roseTooFar(work, earlier) || (work.rising && rose(work, earlier));
+  }
+
+  private boolean roseTooFar(Work work, Work earlier) {
+    return rose(work, earlier) && room(work) < BUSY;
+  }
+
+  private boolean rose(Work work, Work earlier) {
+    return earlier.shed && !isSmall(work) && work.reports > RISE * earlier.reports;
   }
 
   /** A quick and small epoch is mostly overhead, so it understates the pace. */
@@ -168,7 +198,8 @@ final class Pace {
         Math.round(part * work.tallyMillis),
         Math.round(part * work.busyMillis),
         work.shed,
-        work.behind);
+        work.behind,
+        work.rising);
   }
 
   private boolean overran(Work work) {

@@ -87,6 +87,20 @@ class PaceTest {
   }
 
   @Test
+  void inAnOverloadALargerEpochTellsMoreThanASmallerOne() {
+    pace.add(new Work(100_000, 500, 3000, true, false, true));
+    assertThat(pace.reports(List.of())).isEqualTo(250_000);
+    pace.add(new Work(200_000, 1000, 7500, true, false, true));
+    assertThat(pace.reports(List.of())).isEqualTo(200_000);
+  }
+
+  @Test
+  void andOneThatRoseTooFarLowersItWhileItIsInHand() {
+    pace.add(new Work(200_000, 1000, 6000, true, false));
+    assertThat(withInHand(250_000, 4000)).isLessThan(160_000);
+  }
+
+  @Test
   void fewReportsAreNeverShedForBeingSlow() {
     whole(500, 60_000);
     assertThat(pace.reports(List.of())).isEqualTo(1000);
