@@ -127,7 +127,7 @@ public final class AbsentPhones {
 
   /** Where its slot begins, or an empty one. */
   private int find(long phone) {
-    int slot = (int) ((HashCommon.mix(phone) >>> Integer.SIZE) * slots >>> Integer.SIZE);
+    int slot = (int) (((HashCommon.mix(phone) >>> Integer.SIZE) * slots) >>> Integer.SIZE);
     while (table.get(slot * WORDS) != 0 && table.get(slot * WORDS) != ~phone) {
       slot = slot + 1 == slots ? 0 : slot + 1;
     }
