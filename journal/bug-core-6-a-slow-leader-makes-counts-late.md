@@ -163,3 +163,15 @@ Five proxies, four servers and two gateways shared two cores with three busy loo
 **It was not kept.** The runs overlap, and it leaves tables with one holder for longer, which is what [core-58](bug-core-58-a-short-pause-stops-sealing.md) turned on.
 In the first run, the stand-in's release took 1.6 s, a leader was ready 0.6 s later, and the verdicts took 1.9 s more. So a quicker election alone would gain little.
 Two more kills in that run came while the last victim was still starting, which is beyond the budget. They took 19.3 and 16.9 s.
+
+## Learning of the death at once
+
+A proxy now sends a heartbeat [as soon as a link closes](moving-tables.md). `bench --rough --phones 4000000` ran on five cores with seven busy loops, with `2b1bc60b` beside it on five others. Each figure is a run's slowest report, in seconds.
+
+| Code | Two runs | A third, on a host with five times as much work as cores |
+|---|---|---|
+| `2b1bc60b` | 14.1, 13.7 | 26.5 |
+| With that, and quicker scans and cloaks | 13.2, 13.9 | 23.7 |
+
+The election was called 0.4 to 0.6 s after the close in both. On busy cores a killed process takes about that long to close its links, it seems, so the heartbeat gains little there.
+No election held an epoch up: the tally, the cloak and publishing took the time. **It stays open,** since the marked test's election of 2.8 s was not shown to be gone, and these runs differ by as much as the builds do.

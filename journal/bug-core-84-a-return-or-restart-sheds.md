@@ -8,4 +8,6 @@
 
 **Likely causes.** Tables move back at full speed, beside the reports, and a new phone costs seven known ones. [core-16](bug-core-16-four-failures-not-shown-again.md) has the same family on one machine.
 
-**Open.** No test shows these, and they were not run again on separate machines.
+**The return** [has been reworked](moving-tables.md), and `ReturningSiteTest` counts its work. With 24 million phones on one machine, its worst epoch took 3.1 s, where it had taken 5.0.
+
+**Open** until a return and a power cut have been run again on separate machines. No marked test shows them.

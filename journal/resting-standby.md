@@ -25,11 +25,12 @@ There is no option. A shard rests if all of these hold.
 |---|---|
 | Its last journal was, or would have been, no longer than its rows | A network's events are seldom plain, and nor are a leap's new phones. |
 | The proxy could take over all that it rests for in one site, within the 2 s that a tally has (`Takeovers`) | A takeover takes 330 to 440 ns a report, all after the close. It goes by its own scans' time, and scans for the shards that don't fit. |
-| Its tallier was not hedged, and missed no journal, in the last six epochs | Only a standby that has scanned ahead makes a quick hedge. |
-| Calls don't queue on the link to its tallier | Parcels need that link more. It also gives up a journal as soon as they do. |
+| Its tallier was not hedged in the last six epochs, and did not miss its journals twice in six | Only a standby that has scanned ahead makes a quick hedge. |
+| Calls don't queue on the link to its tallier | Parcels need that link more. It gives up a journal once they have for a second. A tallier whose links are short writes none for other hosts. |
 | Its rows have not grown by half within the epoch, and its tallier is up | It then begins early scans at once. |
 | The proxy has 100,000 reports an epoch, under the wall clock | Fewer save less than the calls cost. |
 
+[A later entry](moving-tables.md) has why standbys seldom rested on busy cores, and what a takeover and a return do.
 A proxy's shards have their standbys all over the other sites, so a takeover is spread over every survivor. Proxies on one host share its cores, so the loss of some is reckoned to free some.
 The pace counts the journals' work, leaves out the wait for them, and keeps time in reserve to scan one site's resting shards for good.
 

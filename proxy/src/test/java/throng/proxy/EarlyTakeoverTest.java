@@ -13,6 +13,7 @@ class EarlyTakeoverTest {
 
   private int followed;
   private double wokenAtTheClose;
+  private int passes;
 
   @Test
   void itsStandbysWakeBeforeTheClose() {
@@ -25,6 +26,10 @@ class EarlyTakeoverTest {
     load.run(PHONES);
     assertThat(followed).isPositive();
     wokenAtTheClose = 0;
+    cluster.world.runFor(150);
+    passes = 0;
+    cluster.world.runFor(cluster.parameters.graceMillis() - 151);
+    assertThat(passes).as("of the two survivors, between the loss and the close").isGreaterThan(1);
     load.finish();
 
     assertThat(wokenAtTheClose).isZero();
@@ -34,6 +39,7 @@ class EarlyTakeoverTest {
 
   private long note(Object result) {
     followed += result instanceof EpochScanner.Followed ? 1 : 0;
+    passes += result instanceof EpochScanner.Prepared ? 1 : 0;
     wokenAtTheClose += result instanceof EpochScanner.Output scan ? ScanCosts.wokenPhones(scan) : 0;
     return 0;
   }
