@@ -14,10 +14,10 @@ import throng.client.wire.Shedding;
  * journal/bug-core-16-four-failures-not-shown-again.md}.
  */
 final class NewPhones {
-  /** Adding a phone to a large table, in fresh memory, takes as long as so many more reports. */
-  private static final int EXTRA_REPORTS = 2;
+  /** Adding a phone takes as long as so many more reports, on cold code and in fresh memory. */
+  private static final int EXTRA_REPORTS = 6;
 
-  /** In memory that has been used before, it is only so many. */
+  /** Otherwise it is only so many. A share must fit at both costs. */
   static final double LEAST_EXTRA_REPORTS = 0.5;
 
   /** Taking a phone out again takes as long as so many. */
@@ -30,7 +30,7 @@ final class NewPhones {
   private static final double EARLY = 0.6;
 
   /** A pass with less work for each report says too little of what a new phone costs. */
-  private static final double TELLING_WORK = 1 + EXTRA_REPORTS / 6.0;
+  private static final double TELLING_WORK = 2;
 
   private final long epochMillis;
   private final long fewReports;

@@ -35,7 +35,13 @@ final class ShareFitter {
   private long limit;
   private Shortage limitedBy = Shortage.MEMORY;
 
-  ShareFitter(Epochs epochs, Capacity capacity, TableShare tables, NewPhones newPhones, LinkPace links, LongSupplier elapsedMillis) {
+  ShareFitter(
+      Epochs epochs,
+      Capacity capacity,
+      TableShare tables,
+      NewPhones newPhones,
+      LinkPace links,
+      LongSupplier elapsedMillis) {
     this.epochs = epochs;
     this.capacity = capacity;
     this.tables = tables;

@@ -35,7 +35,7 @@ class NewPhonesTest {
           true,
           () -> elapsed);
   private BitSet tables = new BitSet();
-  private int extraForNewPhones = 2;
+  private int extraForNewPhones = 6;
   private int heldShards = Shards.COUNT;
   private long epoch = 1000;
 
@@ -43,7 +43,7 @@ class NewPhonesTest {
   private record Outcome(int share, int guess, int counted, long scanMillis) {}
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "4, 2", "2, 3"})
+  @CsvSource({"2, 4", "4, 6", "2, 7", "2, 1", "4, 2", "2, 3"})
   void noEpochOfALeapTakesLongerThanItLasts(int times, int extra) {
     extraForNewPhones = extra;
     run(4, USUAL, 1);

@@ -45,9 +45,6 @@ class RandomLeapsTest {
   /** This part of a phone's cost is left for the close. */
   private static final double CLOSING = 0.2;
 
-  /** Taking a phone out again costs so many reports. */
-  private static final double SHEDDING = 1.5;
-
   private static final int LEAP_EPOCHS = 7;
   private static final int RECOVERY_EPOCHS = 6;
 
@@ -55,6 +52,10 @@ class RandomLeapsTest {
   private final Deque<Scan> core = new ArrayDeque<>();
   private long now;
   private LoadShedder shedder;
+
+  /** Whether phones come and go as cheaply as on warm code, in memory that has been used. */
+  private boolean cheap;
+
   private double extra;
   private int slowdown = 1;
 
@@ -101,7 +102,8 @@ class RandomLeapsTest {
     Random random = new Random(HashCommon.murmurHash3(seed + 1));
     boolean cold = seed % 3 == 0;
     usual = seed % 3 == 1 ? BEST / 30 : random.nextInt(BEST / 5, BEST * 2 / 5);
-    extra = Math.max(0.5, random.nextInt(0, 4));
+    int dear = random.nextInt(4, 8);
+    extra = cheap ? Math.max(0.5, dear - 4) : dear;
     int others = (int) (BEST * random.nextDouble(0.7, 5));
     long room = random.nextBoolean() ? BEST * 2 / 3 : 3L * BEST;
     long begin = cold ? 0 : 5 * EPOCH_MILLIS + random.nextInt(20) * SEND_MILLIS;
@@ -120,7 +122,7 @@ class RandomLeapsTest {
       boolean ambushed = number == begin / EPOCH_MILLIS && begin % EPOCH_MILLIS >= 7500;
       assertThat(epochs.get(number).tallyMillis)
           .as("epoch %d of %s", number, what)
-          .isLessThanOrEqualTo(TALLY_MILLIS + (ambushed ? millis(SHEDDING * usual) : 0));
+          .isLessThanOrEqualTo(TALLY_MILLIS + (ambushed ? millis(shedding() * usual) : 0));
     }
     double unheard = (usual + others) * (SEND_MILLIS + 1000.0) / EPOCH_MILLIS;
     assertThat(sealed.stream().map(each -> each.held))
@@ -131,7 +133,17 @@ class RandomLeapsTest {
     assertThat(epochs.get(fall + RECOVERY_EPOCHS).share).as(what).isEqualTo(Shedding.ALL);
   }
 
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void andSoWithCheapPhones(long seed) {
+    cheap = true;
+    everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(seed);
+  }
+
   @Test
+  @ExpectedToFail(
+      value = "core-16: a leap's tally takes 4.2 s, where 3.5 are allowed",
+      withExceptions = AssertionError.class)
   void soIsALeapFromFewPhonesInAnEpochsLastSecond() {
     everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(28);
   }
@@ -143,10 +155,10 @@ class RandomLeapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "core-16: a leap's tally takes 3.3 s, where 3 are allowed",
+      value = "core-16: a leap's second tally takes 4.8 s, where 3 are allowed",
       withExceptions = AssertionError.class)
   void andThatOfALeapWhosePhonesAreCheap() {
-    everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(10);
+    andSoWithCheapPhones(35);
   }
 
   @Test
@@ -154,7 +166,7 @@ class RandomLeapsTest {
       value = "core-16: a leap's tally takes 3.4 s, where 3 are allowed",
       withExceptions = AssertionError.class)
   void andALeapThreeSecondsBeforeAnEpochsEnd() {
-    everyEpochIsInTimeAndAllIsWholeAMinuteAfterwards(38);
+    andSoWithCheapPhones(38);
   }
 
   /** The scans of its first two epochs are so many times slower. */
@@ -263,9 +275,9 @@ class RandomLeapsTest {
   }
 
   /** A higher share undoes all early work, and a lower one some. Gives what that costs. */
-  private static double turnTo(Epoch epoch, int share) {
+  private double turnTo(Epoch epoch, int share) {
     int kept = share > epoch.guess ? 0 : share;
-    double undone = SHEDDING * epoch.offeredDone * (epoch.guess - kept) / Shedding.ALL;
+    double undone = shedding() * epoch.offeredDone * (epoch.guess - kept) / Shedding.ALL;
     epoch.workDone *= (double) kept / Math.max(1, epoch.guess);
     epoch.offeredDone = kept == 0 ? 0 : epoch.offeredDone;
     epoch.guess = share;
@@ -295,6 +307,11 @@ class RandomLeapsTest {
     double seen = Math.min(epoch.usual, before.usual) + Math.min(epoch.others, before.others);
     double added = epoch.offered() * share - seen * Math.min(share, before.share);
     return (epoch.offered() * share + extra * added) / Shedding.ALL;
+  }
+
+  /** Taking a phone out again costs so many reports. */
+  private double shedding() {
+    return cheap ? 1.5 : 2;
   }
 
   private CompletableFuture<Long> scan(double work) {
