@@ -200,3 +200,12 @@ At the full load one feed took 11.2 s. Work takes no time in these runs.
 It is still easy to see on a busy machine. In one run each of 3 and then 8 million phones, 0.7.0 took 11, 69, 92, 95 and 98% of them, and this build 38, 100, 23, 60 and 100%. The log blames scans or memory, far under their limits.
 
 **What failed.** Giving `overruns` the tally's 2 s as well. `RandomLeapsTest` then failed 5 seeds of 40, for 2. `soIsOneThatTheTallyWouldFinishInTime` is marked.
+
+## core-16c and e, and what is left
+
+[The study](shedding-only-what-does-not-fit.md) has the causes and figures.
+
+- **Fixed:** a host that is slow just as the load leaps (`FullLinksTest.aSlowSpellInALeapIsOverWithinAMinute`), and a late epoch after a leap on thin links (`ThinLinkLeapTest.andItsFirstEpochsAreAlwaysInTime`).
+- **Fixed:** a cold start's later epochs stayed shed (`RandomLeapsTest.aStartOnColdCodeHoldsNoLaterEpochDown`), and seed 35.
+- **Open:** the first epoch itself can still be shed though it fits. Seed 28 is late, and so are nine seeds of 40 with cheap phones, of which two are marked.
+- **Open:** 70 million phones on eight cores rose just past what the cores could do, and were 59 s late, in one run. The guards against that have not been run on real processes.

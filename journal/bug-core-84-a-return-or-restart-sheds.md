@@ -10,4 +10,6 @@
 
 **The return** [has been reworked](moving-tables.md), and `ReturningSiteTest` counts its work. With 24 million phones on one machine, its worst epoch took 3.1 s, where it had taken 5.0.
 
+**The restart's** five equal shares look like [a rise that cold early scans held down](shedding-only-what-does-not-fit.md#the-rise-after-a-cold-start), which is fixed. The log now names the true limit. In a model with two cold epochs, a load is whole from the fourth to the sixth, and not from the third.
+
 **Open** until a return and a power cut have been run again on separate machines. No marked test shows them.

@@ -7,3 +7,6 @@ Three proxies took a steady 400,000 phones, and every link between them carried 
 **Likely cause,** from reading. A queue that has stood for 8 s now counts outside a leap too, with no floor at the usual load. Shares stay cut even once the spell is judged a stall. Why the shed links still seal nothing was not traced.
 
 **Open.** The fix stays, since without it a load that outgrows its links falls behind for good. No other was tried, and no test shows it.
+
+**Traced since,** in a seeded cluster with links of 53 kB/s. The least window of copies is 1 MB, which is ten seconds of such links, and each of sealing's calls waits behind it. So no share makes an epoch timely.
+[The new limit of links](shedding-only-what-does-not-fit.md#links) ends the shedding no sooner: both builds are whole from the third epoch after the spell. Batches that shrink with the window are the thing to try.

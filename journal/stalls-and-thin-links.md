@@ -1,5 +1,7 @@
 # Telling a stall from thin links
 
+This is the rule of 0.7.0. The limit now goes by [the time that links are busy](shedding-only-what-does-not-fit.md#links).
+
 **The problem.** While a cluster sheds, `LinkPace` takes a queue that stands for 0.8 s for full links. It then allows two fifths of what came through, and 1% more in each epoch.
 A stall makes such a queue too, and so kept a cluster [half shed on idle cores](bug-core-16-four-failures-not-shown-again.md#a-stall-while-it-sheds) for ten minutes.
 
