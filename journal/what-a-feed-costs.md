@@ -67,6 +67,28 @@ Each epoch had 60 bodies of 10,000 reports, and the proxies had the optimizing c
 **No gain shows in the whole.** The guess that JSON's text is the cost was wrong: it was a quarter. The rest is scans, garbage and calls, much of it in code that was still being compiled.
 Each request is a feed of its own, with a parcel for each shard and its own calls to every proxy. One feed for each source and proxy would share those, and was not tried.
 
+## The second attempt
+
+The aim was 0.7 µs for a CSV's row, and 1.3 for a topic's. **It is missed.** Two feeds ran side by side on an overloaded Xeon, each with 150,000 live rows a second of two million phones, 2% of them opted out.
+There a warm row took 2.0 µs, and no function had over 6% of it. Parts were also timed alone, as the best of 1,500 rounds of 8,000 rows.
+
+| Change | Its own gain |
+|---|---|
+| A mobile number of the cluster's country is hashed where it lies, after one pass of its automaton | 114 ns became 88 alone, and 18% of the profile became 8% |
+| The opt-out list's lease is looked at once a row, and not twice. The first look only keeps a listed phone from moving a replay's time. | The clock's 3.0% of the profile became 1.5% |
+| The list's filter sets three bits for a phone | By count, one stranger in 25 is searched for, and not one in eight |
+| Input is read 64 kB at a time | Not timed apart |
+| **Together** | **2,028 ns became 1,771,** in one run |
+
+| What lost | Why |
+|---|---|
+| Numbers, times and JSON by the word, with no branch on a field's length (`retired/`) | Five numbers took 105 to 171 ns for 57, and a JSON record 290 for 233. The guess was that mispredicted ends of loops are the cost. Each word needs its own checks of bounds, and the fields are too short to repay them. |
+| An epoch by dividing doubles | 9 ns for 6. This processor divides longs quickly. |
+| All threads on one core | 1,866 ns for 1,771. So handing rows from core to core is not the cost either. |
+| Huge pages; those and a young generation of 16 MB | 1,852 and 2,219 ns, for 1,880 |
+
+Alone, cutting, numbers, time and id take 280 ns together. In the live feed the same code took about 750, since it shares its core's caches and units with other work.
+
 ## What stands in the way
 
 No stage is over a sixth of a warm CSV's row, and each is three to ten times its floor. A row still passes three threads as five objects, and its id is read four times as a string.

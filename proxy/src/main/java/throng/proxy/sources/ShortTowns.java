@@ -265,6 +265,14 @@ final class ShortTowns {
       alone = sources.stream().flatMap(each -> each.senders.stream()).noneMatch(SenderJudge::isOut);
       // Without the tables, nothing tells phones that are lacking from phones that have moved.
       dents = fewer(source);
+      if (alone && !writeOff.replaced()) {
+        // The same runs went on and drop nothing anew, so the total says how many are lacking.
+        double inAll = had.get().of(Patches.WHOLE) - now(Patches.WHOLE);
+        dents.forEach(
+            (key, dent) ->
+                dents.put(
+                    key, dent > Fall.LARGE * had.get().of(key) ? dent : Math.min(dent, inAll)));
+      }
     } else {
       return;
     }

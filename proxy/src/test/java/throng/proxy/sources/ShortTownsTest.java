@@ -390,6 +390,19 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
+  void phonesThatRideToAnotherTownWhileAllProxiesRestartLeaveNoDoubt() {
+    start(null);
+    restart(3, false);
+    int riders = east.phones / 8;
+    east.phones -= riders;
+    west.phones += riders;
+    run(120_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
   void aCrowdThatLeftEarlierHidesNoLossOfTheResidents() {
     startWithASmallEast(runOf("city"));
     Town crowd = town(Town.EAST + 1e-5, 3 * east.phones, east.feed);
