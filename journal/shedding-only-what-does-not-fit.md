@@ -13,7 +13,7 @@ In a seeded cluster whose links carry 88,000 reports an epoch, it read 86,300. A
 
 | Step | Why | What it gained |
 |---|---|---|
-| The rate of the last ten seconds' upper quartile | Scans slow copies for up to three quarters of the time. | A host that is slow in a leap is whole within a minute; it took ten. With 30 million phones on six cores, links bound only the first three epochs. |
+| The rate of the last ten seconds' upper quartile | Scans slow copies for up to three quarters of the time. | A host that is slow in a leap is whole within a minute; it took ten. With 30 million phones on six cores, links bound only the first two epochs. |
 | A rise is to twice what has met no queue, or to what a real second has carried | A shaper lets a light load through at full speed. | With the first alone, a thin spell's end shed one epoch more than before. |
 | No standby rests while links are the limit | Journals held the replies' connection for five seconds. | The slowest verdict on thin links fell from 16.4 s to under 15. |
 | A queue counts only if it moves faster than that rate would allow | See below. | Not run on real processes. |
@@ -79,4 +79,4 @@ Three guards came of that, and have been run only in models:
 
 - **Standbys don't rest near the limit.** Scans take 0.30 s for each million reports that a proxy holds, and 0.14 s once half of them rest. At 21 to 23 million none rested, so about 64 million phones is the limit. 100 million are 34 million a proxy, and would fit only if standbys rested.
 - **A backlog makes each report two to three times as dear.** It has no early scans; late tallies are raced and copies hedged. Those were not timed apart.
-- **A leap in an epoch's last seconds can't be in time by its share.** With 1.2 million usual phones and dear costs, taking them out lasts 5 s, and adding the leap's 12 s. So `RandomLeapsTest` still allows it that time. Without it, four more of 40 seeds fail, at either cost.
+- **A leap in an epoch's last seconds can't be in time by its share.** With 1.2 million usual phones and dear costs, taking them out lasts 5 s, and adding the leap's 12 s. So `RandomLeapsTest` still allows it that time. Without it, four more of 40 seeds failed, in one build with each cost.
