@@ -31,7 +31,7 @@ We had blamed [the time of a takeover](a-hundred-million-phones.md#what-stands-i
 | Resting | A copied table rests from the moment that it arrives. A journal waits a second for a busy link, and only a second miss within six epochs ends the rest. After half a second, three come at once from a tallier. |
 | Who tallies (`TallyPlan`) | A holder of the last decision, and one that is not warming up. A sixteenth of the rows makes no difference, since those are fetched sooner than a shard changes hands. |
 | Copies (`CopyPace`) | Those that no epoch waits for stop from a second before the close until it is published, or for 4 s at most. While the proxy scans they go a part at a time, for a quarter of the time. Otherwise four go at once, if their parts are quick. |
-| Relief | Once a decision names both of a shard's usual holders, no other proxy makes its table. |
+| Relief | Once a decision names both of a shard's usual holders, no other proxy makes its table, unless it was itself late. They may then have been named without it. |
 
 So a table moves back in three steps, and has two holders at each. It is copied, while the two that have it go on. Its new holder stands by for an epoch, which relieves the proxy that stood in. Then it tallies, with its early scans done.
 No survivor holds more after a return than before it, but for the images that it lends.
@@ -95,5 +95,7 @@ On separate machines, six proxies with 300 million phones must each send 103 MB 
 
 `ReturningSiteTest` counts second scans after a loss and calls for tables near a close, follows each shard's holders, and loses another site while tables move. `EarlyTakeoverTest` loses a tallier 0.9 s before the close, and failed before.
 On `2b1bc60b`, the survivors of a loss scanned 174 shards as standbys, where the test allows 31. `FaultSimulationTest` passed 40 seeds of each case with every standby resting.
+
+The first rule of relief left out the proxy that was late. One pause of 1.6 s during a return then had the next epoch wait for 20 tables, and a report took 19.6 s. It is now a case of `ReturningSiteTest`.
 
 Moving tables by and by uncovered a wrong forecast: a proxy that handed its smallest tables back first took the rest for growth, and shed for good. `OutOfRoomTest` showed it.

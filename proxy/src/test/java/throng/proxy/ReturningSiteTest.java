@@ -27,7 +27,7 @@ class ReturningSiteTest {
   private static final long EPOCH_MILLIS = 10_000;
 
   /** So a proxy needs more than an epoch for all of its tables. */
-  private static final long TABLE_MILLIS = 1500;
+  private long tableMillis = 1500;
 
   private final ProxyCluster cluster =
       ProxyCluster.carrying(ProxyCluster.RESTING + Long.getLong("seed", 0), "abcabc", 300_000);
@@ -98,6 +98,24 @@ class ReturningSiteTest {
     assertAllCounted();
   }
 
+  /** The usual holders then stand by without their tables, which take them long to get. */
+  @Test
+  void aProxyThatStandsInAndMissesACloseStillMakesItsTables() {
+    loseAndReturn();
+    tableMillis = 16_000;
+    String follower =
+        site("b").stream()
+            .map(SimMachine::name)
+            .filter(name -> !name.equals(cluster.ledger.leader()))
+            .findFirst()
+            .orElseThrow();
+    world.schedule(30_900, world.machine(follower)::pause);
+    world.schedule(32_500, world.machine(follower)::resume);
+    run(6, PHONES);
+
+    assertAllCounted();
+  }
+
   private void loseAndReturn() {
     site("a").forEach(SimMachine::crash);
     run(5, PHONES);
@@ -136,7 +154,7 @@ class ReturningSiteTest {
       scannedTwice += scan.shards().size();
     }
     return result instanceof Optional<?> copy && copy.orElse(null) instanceof PhoneTable
-        ? TABLE_MILLIS
+        ? tableMillis
         : 0;
   }
 
