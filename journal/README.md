@@ -188,6 +188,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The limits that were proposed for 0.6.0](review-of-limits-for-0.6.0.md)
 - [A review of stalls, ranges and forecasts](review-of-stalls-ranges-and-forecasts.md)
 - [A review of ids, inputs and the partner's fields](review-of-ids-and-inputs.md)
+- [A review of the checks beside the speed work](review-of-checks-beside-the-speed-work.md)
 - [Real input, from end to end](real-input-from-end-to-end.md)
 - [Alerts and reports, from the manual alone](alerts-and-reports-from-the-manual.md)
 - [A short manual: what moved where](a-short-manual.md)
