@@ -38,6 +38,7 @@ The heap had 500 bytes for each report of the limit, and now has 57. So whatever
 | Visitors and flows' legs | A quarter of the heap, which would have fallen from 4.3 GB to 1.7 | A fifth of the account, 4.6 GB, in `PairRun`s. What they take lowers the limit of phones. |
 | The merging of visitors' runs | In the tally. Once an hour every shard had its log twice. | When a table is kept, a few shards at a time. The gain in time was not measured. |
 | Flows' stays of absent phones | Two maps, with no reservation | A table in the account. A phone takes 32 to 48 bytes there, and its entry gave back 88. |
+| An epoch's changes of visitors | Kept until the next, beside their copy in the log | Dropped when the table is kept |
 | Nine epochs' verdicts | 4 bytes a row that does not count, and 12 if copied from another proxy | One or two. If no row counts, that is 9 bytes a report for 36. |
 
 ## Measured
@@ -55,6 +56,10 @@ From the fifth epoch on, all 86 million reports of each of 19 epochs were served
 | The heap after a collection | About 1.4, of 5.4 that it had touched | 14 |
 | **Resident** | **21.9 of 34.4** | **219** |
 
+**Twice the limit.** Three proxies had 8 GiB each, with a heap of only a fifth, and flows were on. They had 40 million phones and lost a site. Then 60 million reports an epoch had new ids for a minute, and the site returned.
+The first time, [a proxy ended](#wrong-guesses). The second time none did, every report was served or shed, and the most resident was 7.5 GB of 8.6.
+A test suite shared the cores in that run. The cluster was whole for one epoch, 70 s after the return, and then shed again while the feeds ran late. So the run does not show that it recovers.
+
 ## Wrong guesses
 
 | Guess | What happened |
@@ -62,7 +67,7 @@ From the fifth epoch on, all 86 million reports of each of 19 epochs were served
 | Early scans may take 13/16 of the account, since they do the tally's work | Standbys' early scans took the tally's room, and a lost site's share swung between 30% and 100%. They now pass 10/16 only while all tables could be settled at once. |
 | The heap needs only what the account notes | With flows on, a lost site and changing ids at twice the limit ended a proxy of 8 GB. Shed phones had gone to the maps of absent phones. |
 | A fifth of any heap's size is enough for links | A proxy with a heap of 192 MB ran out of direct memory in `FullProxiesIT`. Buffers of under a page take up to 20 MB of those 38. Every proxy now has 256 MB of slack. |
-| Rows need only 1.6 epochs, which leaves room for 7% more phones | Four simulations failed. Under changing ids the share fell to 10%, where 20 to 60% fit. |
+| Rows need only 1.6 epochs, which leaves room for 7% more phones | Three simulations failed, one by dropping carried phones. Under changing ids the share fell to 10%, where 20% fit. |
 
 ## Not built
 
@@ -73,7 +78,8 @@ From the fifth epoch on, all 86 million reports of each of 19 epochs were served
 
 ## What it costs, and what is left
 
-- A tally may still add only a quarter of the heap for its arrivals at named places, at about 40 bytes each. That was three for each report of the limit, and is now one for three. More are shed.
+- A tally may still add only a quarter of the heap for its arrivals at named places, at 16 bytes each, or up to 64 with flows. With `-Xmx` that is still three for each report of the limit. With no option it is about one, and fewer with flows. More are shed.
+- The limit of reports is now about that of phones. So one epoch of new ids at that limit overfills the tables, its tally is made again, and the share swings for some epochs.
 - Flows' trails stay on the heap, and have its quarter. A table that is copied takes its visitors and flows through the heap, with no reservation.
 - Visitors that fill their fifth lower the limit of phones by 29%.
 - The margin at 300 million is about a tenth. The next gain is in the half of the scans that is kept for a takeover, and in the entry's 72 bytes.

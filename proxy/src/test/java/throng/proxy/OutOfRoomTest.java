@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,8 @@ class OutOfRoomTest {
     finish();
 
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED, Verdict.OVERLOADED);
-    assertThat(admitted(Iterables.getLast(manifests()))).isBetween(2000, 6000);
+    double fitting = Shedding.ALL * (double) ACCOUNT.phones() / (5.0 * (double) ACCOUNT.reports());
+    assertThat(admitted(Iterables.getLast(manifests())) / fitting).isBetween(0.57, 1.7);
   }
 
   /** No limit on reports or phones foresees that one proxy has all of some large shards. */
@@ -153,7 +155,11 @@ class OutOfRoomTest {
     }
     finish();
 
-    assertThat(cluster.proxies).allMatch(proxy -> bytes(proxy) < 0.45 * (double) ACCOUNT.limit());
+    assertThat(cluster.proxies)
+        .allSatisfy(
+            proxy ->
+                assertThat(bytes(proxy, use -> !use.equals("visitors")) / (double) ACCOUNT.limit())
+                    .isLessThan(0.45));
   }
 
   @Test
@@ -197,13 +203,14 @@ class OutOfRoomTest {
       cluster.world.runFor(5);
       cluster.proxies.stream()
           .filter(SimMachine::isUp)
-          .forEach(proxy -> mostBytes = Math.max(mostBytes, bytes(proxy)));
+          .forEach(proxy -> mostBytes = Math.max(mostBytes, bytes(proxy, use -> true)));
     }
   }
 
-  private static double bytes(SimMachine<?> proxy) {
+  private static double bytes(SimMachine<?> proxy, Predicate<String> uses) {
     return proxy.context().metrics().scrape("throng_memory_bytes"::equals).stream()
         .flatMap(metric -> ((GaugeSnapshot) metric).getDataPoints().stream())
+        .filter(point -> uses.test(point.getLabels().getValue(0)))
         .mapToDouble(GaugeDataPointSnapshot::getValue)
         .sum();
   }

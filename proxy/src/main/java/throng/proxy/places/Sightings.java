@@ -76,8 +76,10 @@ public final class Sightings {
 
   /** Takes them in any order. */
   static final class Builder {
-    /** The sighting itself, and a visit in its phone's trail. */
-    private static final int BYTES_A_SIGHTING = 16 + 8;
+    private static final int BYTES_A_SIGHTING = 16;
+
+    /** In its phone's trail, which takes the sighting's place once the table is kept. */
+    private static final int BYTES_A_VISIT = 8;
 
     private static final int BYTES_A_TRAIL = 40;
 
@@ -115,7 +117,9 @@ public final class Sightings {
 
     /** The most that they will add to the heap, with the trails that flows make of them. */
     long addedBytes() {
-      return (long) phones.size() * BYTES_A_SIGHTING + trails * BYTES_A_TRAIL;
+      return Math.max(
+          (long) phones.size() * BYTES_A_SIGHTING,
+          (long) phones.size() * BYTES_A_VISIT + trails * BYTES_A_TRAIL);
     }
 
     /** Empties this. */

@@ -88,7 +88,8 @@ class VisitorMemoryTest {
   /** A proxy tallies half of its reports, or all of them while the other holder is away. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 0.5"})
-  void aPhoneForEach500BytesOfHeapMayComeToThreeNestedPlacesAtOnce(boolean flows, double tallied) {
+  void aFullEpochOfPhonesThatComeToThreeNestedPlacesFitsAHeapThatIsGiven(
+      boolean flows, double tallied) {
     long heapBytes = 15 << 20;
     MemoryAccount account = new MemoryAccount(12 << 20, heapBytes);
     PlaceIndex nested =
@@ -97,7 +98,7 @@ class VisitorMemoryTest {
             IntStream.rangeClosed(1, 3).mapToObj(id -> place(id, 0, id * 200, 0)).toList());
     Visits.Step step = Visits.NONE.step(1, nested, 0, flows);
     step.startCounting();
-    int phones = (int) ((double) heapBytes / 500 * tallied);
+    int phones = (int) ((double) account.reports() * tallied);
     IntStream.range(0, phones).forEach(phone -> come(step, phone, 100));
 
     account.addToHeap(step.addedBytes());
@@ -112,7 +113,7 @@ class VisitorMemoryTest {
     step.startCounting();
     IntStream.rangeClosed(1, PLACES).forEach(id -> come(step, id, id * APART_METRES + 100));
 
-    assertThat(step.addedBytes()).isGreaterThanOrEqualTo(PLACES * 144L);
+    assertThat(step.addedBytes()).isGreaterThanOrEqualTo(PLACES * 120L);
   }
 
   private static void come(Visits.Step step, long phone, int metres) {
