@@ -20,6 +20,7 @@ These are the limits of a proxy with 32 GiB and no options, by the account's for
 
 A twelfth of the machine is left to the system and the JVM. Links have a fifth of the heap's size, and their three budgets now add up to nine tenths of that. They were of all direct memory.
 Under 27 GB the heap has more than a fifth, since a country's cells and places need up to 2 GB at any load.
+A tester, which is a model, found that a proxy of 1 GB could still outgrow it, as in 0.7.0. So under 5 GB both parts shrink to leave the JVM its own, which costs a quarter of each at 1 GB.
 
 **An operator's `-Xmx` keeps the old layout.** The manual had told those whose nodes share a machine to set it, and to give the account the rest of their machine would have ended those nodes. They get 2.1 times the reports, and a few more phones.
 `-XX:MaxRAM` is the JVM's own word for a part of a machine, so it needed no option of ours. Under `up`, five proxies could each take 58 GB of a machine of 125. Now they share three quarters of it.
@@ -47,6 +48,7 @@ These are single runs of real processes on one machine. Phones are in 256 towns 
 
 **One survivor's share.** Three proxies had 32 GiB each and ten cores between them, so epochs were 15 s. One was killed in the second epoch, and each of the others then held all 100 million phones.
 From the fifth epoch on, all 86 million reports of each of 19 epochs were served. That was after the table's third row.
+The count was 99.84 million, and `complete` was `null`. We did not look into that.
 
 | The most that a proxy had | GB | Bytes a phone |
 |---|---|---|
@@ -59,6 +61,10 @@ From the fifth epoch on, all 86 million reports of each of 19 epochs were served
 **Twice the limit.** Three proxies had 8 GiB each, with a heap of only a fifth, and flows were on. They had 40 million phones and lost a site. Then 60 million reports an epoch had new ids for a minute, and the site returned.
 The first time, [a proxy ended](#wrong-guesses). The second time none did, every report was served or shed, and the most resident was 7.5 GB of 8.6.
 A test suite shared the cores in that run. The cluster was whole for one epoch, 70 s after the return, and then shed again while the feeds ran late. So the run does not show that it recovers.
+
+**A grace of 60 s.** Three proxies with heaps of 400 MB and accounts of 0.8 GB lost a site, and were then offered twice their limit. None ended, and the most resident was 1.5 GB.
+
+Five proxies with 100 million phones under `up` were not run. By the formulas, each has room for 57 to 77 million phones on a machine of 125 GB, and a survivor needs 50.
 
 ## Wrong guesses
 

@@ -27,6 +27,9 @@ final class ProxyMemory {
 
   private static final long LEAST_SPARE_BYTES = 512L << 20;
 
+  /** Rows and tables never have less than four fifths of the heap's size. */
+  private static final double LEAST_TIMES_THE_HEAP = 1.8;
+
   /** A local cluster's proxies leave the rest to its other nodes, and to feeds. */
   private static final double LOCAL_SHARE = 0.75;
 
@@ -58,9 +61,10 @@ final class ProxyMemory {
               givenHeap.stream().mapToObj(heap -> direct(heap, 0)))
           .toList();
     }
-    long needed = Math.min(bytes / 2, FIXED_HEAP_BYTES + bytes / GROWING_HEAP_PART);
+    long spare = Math.max(bytes / SPARE_PART, Math.min(bytes / 3, LEAST_SPARE_BYTES));
+    long most = (long) ((double) (bytes - spare) / LEAST_TIMES_THE_HEAP);
+    long needed = Math.min(most, FIXED_HEAP_BYTES + bytes / GROWING_HEAP_PART);
     long heap = Math.max(bytes / HEAP_PART, needed);
-    long spare = Math.max(bytes / SPARE_PART, LEAST_SPARE_BYTES);
     return List.of(
         "-XX:MaxRAM=" + bytes, percentage("Max", heap), direct(heap, bytes - heap - spare));
   }

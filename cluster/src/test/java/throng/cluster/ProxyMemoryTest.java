@@ -29,6 +29,18 @@ class ProxyMemoryTest {
         .containsExactly("-XX:MaxRAMPercentage=50");
   }
 
+  /** The JVM itself takes about 250 MB. */
+  @ParameterizedTest
+  @ValueSource(longs = {1024, 2048, 3072, 4096, 5120, 6144})
+  void aFullHeapAndAFullAccountFitASmallMachine(long megabytes) {
+    long machine = megabytes << 20;
+    List<String> options = new ProxyMemory(machine, List.of()).options();
+
+    double heap = value(options, "MaxRAM") * value(options, "MaxRAMPercentage") / 100;
+    double account = value(options, "MaxDirectMemorySize") - heap / 5 - (256 << 20);
+    assertThat((double) machine - heap - account).isBetween(330e6, 1.4e9);
+  }
+
   /** Without that, a proxy of 192 MB whose account was full ran out of buffers. */
   @Test
   void aSmallHeapHasSlackBesideIt() {
