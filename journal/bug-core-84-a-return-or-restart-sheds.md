@@ -8,8 +8,8 @@
 
 **Likely causes.** Tables move back at full speed, beside the reports, and a new phone costs seven known ones. [core-16](bug-core-16-four-failures-not-shown-again.md) has the same family on one machine.
 
-**The return** [has been reworked](moving-tables.md), and `ReturningSiteTest` counts its work. With 24 million phones on one machine, its worst epoch took 3.1 s, where it had taken 5.0.
+**The return** [has been reworked](moving-tables.md), and `ReturningSiteTest` counts its work. With 24 million phones on one machine, its worst epoch took 3.1 s, where it had taken 5.0. With 220 million on nine machines it took 3.8 s, and nothing was shed.
 
 **The restart's** five equal shares look like [a rise that cold early scans held down](shedding-only-what-does-not-fit.md#the-rise-after-a-cold-start), which is fixed. The log now names the true limit. In a model with two cold epochs, a load is whole from the fourth to the sixth, and not from the third.
 
-**Open** until a return and a power cut have been run again on separate machines. No marked test shows them.
+**Open:** in that run the site's loss shed a load that fits, for six epochs, and the power cut was not run again. No marked test shows them.

@@ -60,7 +60,10 @@ That build still doubted a tallier for one missed journal, and let a proxy tally
 | Resting, in those three | Under a tenth of the standbys' reports in the first, and then none | 104, 114 and 114 of the 128 shards |
 
 Both were shedding about 5% at the kill. The second had also been three times as slow for half a minute of its warm-up, its loops too, and we did not find why.
-Scanning beside the strays, journals side by side and the rule for short links came later, and ran only in simulation.
+Scanning beside the strays, journals side by side and the rule for short links came later.
+
+With all of it, nine machines served 220 million phones, in one run. A site's loss took 3.3, 3.4 and **5.3 s, and then six epochs were shed, by up to 41%,** while tables were copied. The late epoch waited 1.9 s for its parcels. That was not traced.
+The site's return shed nothing, and its worst epoch took 3.8 s.
 
 ## What stands in the way
 

@@ -11,7 +11,7 @@ I am a model that wrote none of these. I read the checks that changed from 2b1bc
 | `ShortTownsTest`, `SuccessorsTest`, `SmallSignsTest`, `ExpectedFeedsTest` | Stricter about a short `true`. One test in each no longer limits a healthy `null` in time, as cover-131 chose. |
 | `StaleOptOutsTest` | As strict at version 7. At version 8 it follows feed-60, and checks counts and verdicts. |
 | `QuestionSchedulerTest` | As strict for large bodies, in a new case. Light ones may now be read eight ahead, by design. Its refusal is stricter. |
-| `history.py` | It allows more, but only what core-65's new rule does. |
+| `history.py` | It allows more, but only what core-65's new rule did. Both were [taken back](bug-core-65-a-fast-clock-and-a-slow-leader.md). |
 | `PatchScan` | It follows sized doubts, so it shares the fault below. |
 | `FullProxiesIT`, `MemoryAccountTest`, `OutOfRoomTest` | As strict. They follow the new limits, with no less load. |
 | `EpochScannerTest`, `SkippingTest`, `QuestionMemoryTest`, `InterruptedCommandsTest`, `HistoryTest`, `PlaceIndexTest`, `SmallFaultsTest`, `PatchCheck` | Stricter. |

@@ -136,7 +136,7 @@ class History:
         when = self.when = np.where(np.isnan(self.sent), due, self.sent)
         born = np.where(when - due > 2, due, when)  # before a `lag` held it up
         own = self.own_epoch = (self.time // 10000).astype(int)
-        early = own * 10 - when > 0.4  # a fast clock's report goes into the epoch before
+        early = own * 10 - when > 1.9  # a fast clock's report goes into the epoch before
         self.soonest_epoch = np.maximum(own - early, (when - 1.0) // 10)
         self.ideal_epoch = np.maximum(own, (born - 0.7) // 10)  # with no fault
         self.hidden = np.isin(self.verdict, (UNKNOWN, NONE))

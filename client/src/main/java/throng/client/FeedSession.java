@@ -41,10 +41,10 @@ final class FeedSession {
   private static final long DETOUR_MILLIS = 1000;
 
   /**
-   * A report that waited longer for its epoch to begin would have too little of its 15 s left for a
-   * fault at the close. It goes into the epoch before, and stands in its own too.
+   * A report that waits longer for its epoch to begin is not counted within 15 s. It goes into the
+   * epoch before, and stands in its own too.
    */
-  private static final long EARLY_MILLIS = 500;
+  private static final long EARLY_MILLIS = 2000;
 
   /** Each proxy answers a feed at least once a second. */
   private static final long OUT_OF_TOUCH_MILLIS = 3000;

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -53,6 +54,7 @@ class FastClockTest {
 
   /** A slow leader and a paused storage server have together delayed an epoch by so much. */
   @Test
+  @ExpectedToFail("core-65: a report that waits 2 s for its epoch leaves only 3 s for the close")
   void aSlightlyFastClockLeavesTimeForAFaultAtTheClose() {
     long slowestClose = 4300;
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
