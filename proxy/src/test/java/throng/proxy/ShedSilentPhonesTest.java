@@ -39,7 +39,8 @@ class ShedSilentPhonesTest {
 
   @Test
   void tablesThatFillUpStillShedDownToTheirRoom() {
-    start(Long.MAX_VALUE, 10 << 20);
+    // Room for about 140,000 phones that are silent and at rest.
+    start(Long.MAX_VALUE, 7_650_000);
 
     int least = Shedding.ALL;
     for (int epoch = 0; epoch < 12; epoch++) {
