@@ -14,7 +14,7 @@
 
 ## What is done
 
-- Light bodies are read eight to a hand-over. A key may then have eight read ahead, where it had two to six, so those are now in the account of memory.
+- What is read ahead is in the account of memory.
 - An empty country's gateway first answers 5,000 questions about a `MadeUpTown`, for at most 30 s, and is not ready meanwhile. It stops when data comes. The proxies [warm up by the same rule](warming-up.md).
 - It measures only the districts around an area. That came after these runs.
 
@@ -27,6 +27,10 @@ Each row is one run of each, on a busy Xeon, with 1,000 counts a second. The cou
 | The same: p50 and the slowest, ms | 208; 7,889 | 16; 4,375 |
 | A country of 24 million on five cores; 130 s of warm-up before, and 100 s after | 16,868 | 10,446 |
 | The same: the slowest, ms | 6,734 | **13,918** |
+
+**Undone: light bodies were read eight to a hand-over.** The runs above had that, so their gain may be gone. `QuestionSchedulerTest` had been loosened for it, and is as it was again.
+A tester, which is a model, had 40 keys ask about a 7 kB MultiPolygon of crossing streets, which has 9,000 vertices once united. Eight such shapes waited for each key, the heap filled, and no count was answered in a minute. With two it was over 200.
+A body's length does not bound its shape. So cause 1 is open, and its fix needs a bound on the waiting shapes of all keys together.
 
 ## Still open
 

@@ -30,7 +30,7 @@ These are shares of the old gateway's samples. It computes, or waits for memory,
 | Both of those | 1.31 cores for 1.61, and p50 1.9 ms for 2.2. The new one answered no boards in that run, by a fault of the set-up, which is about 0.05 cores. So the gain is about 15%. |
 | A place of a board goes to the threads three times, not six. Its usual level is worked out in the last step. | With the next row, a board took 240 to 310 ms, where the first run's old gateway took 320 to 480. With this row alone it took 310 to 420, which is within the noise. |
 | While any batch is under way, light counts go to the threads too, and leave it the loop | The median board took 260 ms for 380, with huge pages |
-| [Light bodies are read in groups](bug-core-86-a-cold-gateway-refuses-counts.md) | No count was refused in the first 10 s, against 476 |
+| [Light bodies are read in groups](bug-core-86-a-cold-gateway-refuses-counts.md) | No count was refused in the first 10 s, against 476. It was undone, since it let large shapes fill the heap. |
 | Fewer objects for each stored epoch; a sample's sums are not copied | Not timed alone. A period's heat map shows no clear gain. |
 
 In the two runs, 304,000 answers about the same epochs were compared, and had the same bytes. So had every board of the second run.

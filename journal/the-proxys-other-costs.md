@@ -40,8 +40,8 @@ A report cost 947 ns for 1,218, and an epoch was countable after 2.07 s for 2.45
 **Timers in step.** Each had drifted to its own phase. They now run at multiples of their periods by the machine's clock, so one waking serves several, and the proxies' heartbeats arrive together.
 Paddings that measure links stay apart, since links share their machines' ports.
 
-**No fault is named later.** Heartbeats are as often as before. The work's connection is probed five times a second while a call is under way, and after a probe that was slow or failed.
-A JSON feed's calls are not counted as under way, so a queue of those alone is first measured up to a second later. A blocked ledger port is named after 4 to 6 s, where it was 5 to 6.
+**The rarer probes were undone,** so part of the loop's gain is gone; that was not timed again. With them, a feed went round proxies that were all equally busy, and sent 621 rows where `CongestionTest` allows 600.
+Heartbeats and probes are as often as before. A blocked ledger port is named after 4 to 6 s, where it was 5 to 6.
 
 ## What lost
 

@@ -96,14 +96,12 @@ public final class QuestionScheduler {
     heavy = new BoundedWait(loop::runningMillis, new FairQueue(4, 2));
     reading =
         new BoundedWait(
-            loop::runningMillis,
-            new FairQueue(
-                (long) GROUP * Partners.MAX_IN_FLIGHT, (long) GROUP * readersPerKey(loop)));
+            loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, readersPerKey(loop)));
     List<BoundedWait> waits = List.of(wholes, spare, repeats, heavy, reading);
     loop.repeat(OVERDUE_MILLIS, () -> waits.forEach(BoundedWait::refuseOverdue));
   }
 
-  /** So many large bodies of a key are read at a time, or else one {@link #GROUP} of light ones. */
+  /** Each read takes two turns of the loop, so with too few a busy loop caps a key's questions. */
   static int readersPerKey(Loop loop) {
     return threadsPerKey(loop) / 2;
   }
@@ -124,15 +122,11 @@ public final class QuestionScheduler {
       Supplier<T> parser,
       ToLongFunction<T> bytes,
       Function<T, CompletableFuture<R>> use) {
-    // Where threads are slow to wake, a hand-over for each light body would cap a key's questions.
-    boolean light = cost <= MAX_LIGHT_COST;
-    QuestionWorker reader = light ? grouped(key) : offloaded(key);
     return reading
         .run(
             key,
-            light ? readersPerKey(loop) : GROUP,
             () ->
-                run(key, cost, Footprint.ofOther(cost), worker -> reader.compute(parser))
+                run(key, cost, Footprint.ofOther(cost), worker -> offloaded(key).compute(parser))
                     .thenCompose(read -> hold(key, bytes.applyAsLong(read), () -> use.apply(read))))
         .thenCompose(Function.identity());
   }

@@ -40,7 +40,7 @@ class QuestionSchedulerTest {
         IntStream.range(0, 400).mapToObj(i -> read("greedy", Long.MAX_VALUE, counted)).toList();
     world.runFor(10_000);
 
-    assertThat(parsed).hasValue(1 + QuestionScheduler.GROUP);
+    assertThat(parsed).hasValue(1 + QuestionScheduler.readersPerKey(loop));
     assertThat(world.await(read("modest", 1000, CompletableFuture.completedFuture("few"))))
         .isEqualTo("few");
 
@@ -107,7 +107,7 @@ class QuestionSchedulerTest {
   void aLightQuestionLeavesTheLoopOnlyWhileItsKeyHasABacklog() {
     assertThat(light("key")).isDone();
 
-    for (int i = 0; i < 2 * QuestionScheduler.GROUP; i++) {
+    for (int i = 0; i < QuestionScheduler.readersPerKey(loop) + QuestionScheduler.GROUP; i++) {
       read("key", 0, counted);
     }
     CompletableFuture<Integer> behind = light("key");

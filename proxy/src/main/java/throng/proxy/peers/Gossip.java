@@ -17,12 +17,6 @@ import throng.proxy.wire.ProxyProtocol.Heartbeat;
 public final class Gossip {
   static final long HEARTBEAT_MILLIS = 200;
 
-  /** Even an idle connection is probed so often, which keeps it open and finds it cut. */
-  private static final int TICKS_A_PROBE = 5;
-
-  /** A probe that takes so much longer than a heartbeat has waited behind something. */
-  private static final long QUEUE_MILLIS = 20;
-
   private final NodeContext context;
   private final Loop loop;
   private final PeerClient peers;
@@ -35,7 +29,6 @@ public final class Gossip {
   private final BooleanSupplier working;
   private final LongSupplier optOuts;
   private final Runnable onTime;
-  private long ticks;
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
   public Gossip(
@@ -91,25 +84,18 @@ public final class Gossip {
     leadersWork.tick();
     peers.links().tick();
     peers.setAllSlow(shedder.outpaced());
-    boolean round = ticks++ % TICKS_A_PROBE == 0;
     for (Node node : peers.others()) {
       Peer peer = peers.peer(node);
       if (peer.heartbeats.idle()) {
         heartbeat(node);
       }
-      if (peer.probes.idle() && (round || mayQueue(node, peer))) {
+      if (peer.probes.idle()) {
         peer.probes.time(
             context.network().call(node, ProxyProtocol.PROBE, Empty.VALUE, PeerClient.CALL_MILLIS));
       }
     }
     peers.failSilentCalls();
     watchLeader();
-  }
-
-  /** With nothing on the work's connection, a probe would only repeat the heartbeat's measure. */
-  private boolean mayQueue(Node node, Peer peer) {
-    return peers.awaits(node)
-        || !peer.probes.lastTookUnder(QUEUE_MILLIS + peer.heartbeats.millis());
   }
 
   private void watchLeader() {

@@ -281,11 +281,6 @@ public final class PeerClient {
     return result.whenComplete((response, failure) -> calls.remove(call));
   }
 
-  /** Whether a call to a proxy is under way. */
-  boolean awaits(Node proxy) {
-    return calls.stream().anyMatch(call -> call.to.name().equals(proxy.name()));
-  }
-
   void failSilentCalls() {
     failCalls(call -> !call.alive.test(call.to));
   }

@@ -7,7 +7,6 @@ import throng.net.loop.Loop;
 final class RoundTrips {
   private final Loop loop;
   private boolean underWay;
-  private boolean answered;
   private long sentAt;
   private long lastMillis;
 
@@ -20,11 +19,6 @@ final class RoundTrips {
     return underWay ? Math.max(lastMillis, waited()) : lastMillis;
   }
 
-  /** Whether the last call was answered within a time. */
-  boolean lastTookUnder(long millis) {
-    return answered && lastMillis < millis;
-  }
-
   boolean idle() {
     return !underWay;
   }
@@ -32,13 +26,11 @@ final class RoundTrips {
   /** Times a call that has just been made. The last must have ended. */
   void time(CompletableFuture<?> call) {
     underWay = true;
-    answered = false;
     sentAt = loop.runningMillis();
     loop.when(
         call,
         answer -> {
           underWay = false;
-          answered = true;
           lastMillis = waited();
         },
         failure -> underWay = false);
