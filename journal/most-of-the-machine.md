@@ -64,7 +64,9 @@ A test suite shared the cores in that run. The cluster was whole for one epoch, 
 
 **A grace of 60 s.** Three proxies with heaps of 400 MB and accounts of 0.8 GB lost a site, and were then offered twice their limit. None ended, and the most resident was 1.5 GB.
 
-Five proxies with 100 million phones under `up` were not run. By the formulas, each has room for 57 to 77 million phones on a machine of 125 GB, and a survivor needs 50.
+**Five proxies under `up`,** with no options for memory on a machine of 125 GB, held 100 million phones in 39.9 GB, which is 400 bytes a phone. All nodes had ten cores, and epochs were 15 s.
+**They did not serve them through the kill.** The count had begun to fall an epoch before it, and was 31 million four epochs after it, when the survivors still lacked some of its tables. We did not find the cause.
+No account passed 8.1 GB of 12.9, no node ended, and no proxy passed 10.9 GB resident. A full collection took up to 0.6 s.
 
 ## Wrong guesses
 
