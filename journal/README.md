@@ -42,6 +42,12 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a report costs its tallier](a-reports-cost.md)
 - [One loop for an entry](one-loop-for-an-entry.md)
 - [A hundred million phones on eight cores](a-hundred-million-phones.md)
+- [Twice the phones on the same machines](twice-the-phones.md)
+- [Most of the machine for rows and tables](most-of-the-machine.md)
+- [Cheap new phones, and a smaller undo log](cheap-new-phones.md)
+- [Taking over, and moving back](moving-tables.md)
+- [Shedding only what does not fit](shedding-only-what-does-not-fit.md)
+- [What a proxy spends beside its scans](the-proxys-other-costs.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [A standby that rests](resting-standby.md), and [its review](review-of-the-resting-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
@@ -106,6 +112,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 - [Placement by space and time](placement.md)
 - [Logs by the hour, then segments](storage-layout.md)
+- [Checking a copied segment in less time](checking-segments-faster.md)
 - [Repair without a mesh or a coordinator](storage-repair.md)
 - [What "all is well" means, and errors that pass](storage-health.md)
 - [Declaring lost data a gap](declared-gaps.md)
@@ -128,6 +135,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What an answer says of an epoch that is not complete](incomplete-answers.md)
 - [How a gateway knows which epoch is the newest](following-storage.md)
 - [Recent epochs in the gateway, against fan-out](newest-epoch.md)
+- [What a gateway's counts and boards cost](the-gateways-costs.md)
+- [Every interface, against 0.7.0](the-interfaces.md)
 - [Reading a country without holding it](country-reads.md)
 - [Old hours on the gateway's disk, against calls to storage](old-hours.md)
 - [Long windows: sums by the hour, in the gateway's memory](long-windows.md)
@@ -275,7 +284,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-72: a flood that is faster than a gateway can refuse makes every key wait](bug-core-72-a-flood-outruns-refusals.md)
 - [core-74: a lost site ended a surviving proxy](bug-core-74-a-lost-site-ends-a-surviving-proxy.md)
 - [core-75: ids that kept changing ended every proxy](bug-core-75-changing-ids-end-every-proxy.md)
-- [core-76: after a site's loss, phones at rest are shed with room to spare](bug-core-76-phones-at-rest-are-shed-with-room-to-spare.md)
+- [core-76: after a site's loss, phones at rest were shed with room to spare](bug-core-76-phones-at-rest-are-shed-with-room-to-spare.md)
 - [core-77: on starved cores, one client's flood gets another feed's JSON refused](bug-core-77-a-flood-gets-another-feeds-json-refused.md)
 - [core-78: a day's flow tallies could fill the heap](bug-core-78-a-days-flow-tallies-fill-the-heap.md)
 - [core-79: a long grace ended every proxy](bug-core-79-a-long-grace-ends-every-proxy.md)
@@ -283,13 +292,14 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-81: after a thin link, the next epoch waited for tables that were copied one at a time](bug-core-81-tables-were-copied-one-at-a-time.md)
 - [core-82: under a long grace, one mild overload shed for good](bug-core-82-a-long-grace-shed-for-good.md)
 - [core-84: a site's return, or a restart, sheds a load that fits](bug-core-84-a-return-or-restart-sheds.md)
-- [core-85: a stand-in can seal while one proxy alone has a table](bug-core-85-sealing-with-one-holder.md)
+- [core-85: a stand-in could seal while one proxy alone had a table](bug-core-85-sealing-with-one-holder.md)
 - [core-86: a cold or busy gateway refuses counts](bug-core-86-a-cold-gateway-refuses-counts.md)
 - [core-87: late epochs at the largest loads](bug-core-87-late-epochs-at-the-largest-loads.md)
 - [core-88: in a backlog, the sealer gave up tables that were about to be rebuilt](bug-core-88-the-last-call-gave-up-a-table-at-hand.md)
 - [core-89: a board waits past its limit, and is then refused](bug-core-89-a-board-waits-past-its-limit.md)
 - [core-91: a watch of 99,900 listed places is refused](bug-core-91-a-watch-of-a-long-list-is-refused.md)
 - [core-92: a spell in which all links are thin sheds six epochs, and makes none timely](bug-core-92-a-thin-spell-sheds-six-epochs.md)
+- [core-93: a proxy whose certificate has expired keeps its vote](bug-core-93-an-expired-proxy-keeps-its-vote.md)
 
 ### Feeds
 
@@ -438,6 +448,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-72: a restarted proxy times the decisions that it only replays](bug-ops-72-replayed-decisions-are-timed.md)
 - [ops-73: `bench` outgrows its heap, the demo loses a port, and a heat map is slow](bug-ops-73-faults-of-the-benchmark-and-demo.md)
 - [ops-74: equally thin links pass `status --check`](bug-ops-74-equally-thin-links-pass-the-check.md)
+- [ops-75: `simulate --city port-ansel` failed](bug-ops-75-port-ansel-could-not-be-simulated.md)
+- [ops-76: `source retire` drops a live source's settings](bug-ops-76-retire-drops-a-live-sources-settings.md)
 
 ### Coverage
 
@@ -733,3 +745,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-32: CI checks one load, and two harnesses that found bugs are gone](bug-test-32-one-load-and-lost-harnesses.md)
 - [test-33: no test holds eleven clauses of the judge](bug-test-33-clauses-that-no-test-holds.md)
 - [test-34: two checks see less than they seem to](bug-test-34-two-checks-that-see-too-little.md)
+- [test-35: failures that were not traced](bug-test-35-failures-that-were-not-traced.md)

@@ -12,4 +12,4 @@
 
 **The restart's** five equal shares look like [a rise that cold early scans held down](shedding-only-what-does-not-fit.md#the-rise-after-a-cold-start), which is fixed. The log now names the true limit. In a model with two cold epochs, a load is whole from the fourth to the sixth, and not from the third.
 
-**Open:** in that run the site's loss shed a load that fits, for six epochs, and the power cut was not run again. No marked test shows them.
+**Open:** in that run the site's loss [shed a load that fits](twice-the-phones.md#on-separate-machines), for seven epochs, and the power cut was not run again. No marked test shows them.

@@ -34,3 +34,44 @@ Neither has a tail. **The nine machines waited, and shed at a limit of memory** 
 
 **The question, which one machine can't answer.** Do nine proxies of 8 cores and 32 GB serve 300 million rough phones whole, through the loss and the return of a site? If not, what binds first?
 One machine has under half of their cores and memory, and the simulators alone need over 40 cores.
+
+**The answer is no: they serve 180 million so, and at 220 million they shed for a minute.** Memory no longer binds. The links do, and how their limit is judged.
+
+The proxies were in three sites 10 ms apart, with default options and 10,000 places. Six storage servers had one core each, and a gateway six. Twelve machines ran 48 `simulate` processes.
+All were virtual, on EPYC hosts that took up to 14% of their cores. Their traffic went through tunnels on those cores, in which a proxy sent 85 to 190 MB/s at most. Each row is one run, in which the leader's site was cut off and lost its power.
+
+| Phones, and the build | On nine | The loss | The return |
+|---|---|---|---|
+| 300 million, `acee7c1e` | Whole for 50 s, and otherwise a sawtooth between 14% and 97%, with half the cores idle | About 30% were served | None: our copy of the nodes' folders had not been synced |
+| 300 million, `e1609b71`, with the limit of links patched out | Whole and steady, and published after 2.9 to 3.4 s. The feeds were up to 20 s behind for the first 100 s. | 96% for want of room in the tables, after 5.1 to 6.8 s. The feeds fell 3 s further behind in each epoch, and after two minutes it collapsed. | The same |
+| 220 million, `a3bd3b21` | Whole from the fourth epoch | 3.3, 3.4 and then **5.3 s. Seven epochs shed, up to 41%,** by the limit of links. The six then served it whole, within 3.5 s. | Nothing was shed, and the worst took 3.8 s |
+| 180 million, `a3bd3b21` | Whole from the third epoch | **Nothing was shed, and the worst took 3.5 s** | Nothing was shed, and the worst took 2.8 s |
+
+In the last run none of 190,000 counts failed, p50 was 2.9 ms and p99 19 ms. Three answers were checked by a scan, and were right. The servers used a core for each 14 million phones, and a proxy was at most 15 GB resident.
+Of the first run's 280,000 counts none failed, and three were checked. The other two runs' answers were not checked.
+
+**Wrong guesses.** We expected memory to bind first, and no proxy passed 22.5 GB. The first run then suggested that the limit of links is only a false alarm. The second showed that it was on nine proxies, and is not on six.
+
+## Where the time goes now
+
+These are 14 epochs of the run of 220 million, with no fault.
+
+| Phase | Half had finished | Eight of nine | The last | The worst epoch | The limit |
+|---|---|---|---|---|---|
+| The close | 1.05 | 1.05 | 1.06 | 1.09 | 1.00 |
+| Talliers have their parcels | 1.09 | 1.11 | 1.15 | 1.29 | 1.00 |
+| Scan | 1.19 | 1.25 | 1.32 | 1.48 | 1.12 |
+| Cloakers have the tallies | 1.39 | 1.40 | 1.46 | 1.64 | 1.17 |
+| Cloak | 1.42 | 1.43 | 1.52 | 1.68 | 1.21 |
+| The sealer has judged | | | 1.75 | 2.13 | 1.24 |
+| The ledger has decided | 1.95 | 1.97 | 2.00 | 2.40 | 1.26 |
+| Storage has the manifest | | | 2.22 | 2.68 | 1.29 |
+
+In that run's last minute the proxies' cores spent 14% computing, 12% in the kernel and tunnels, and 70% waiting; the hosts took 2%. The last scan was mostly one proxy's, the same in each epoch.
+
+## What stands in the way
+
+- **Of 300 million: the links.** Six proxies must each send 103 MB/s of copies alone, by count, beside journals and the tables that restore a second holder. The slowest machine sent 85. Smaller rows between proxies would help, and were not tried.
+  At 220 million the six had the links for the steady load. The shedding came while tables were being copied, and was not traced further. Whether the tables now hold 300 million on six was not run again.
+- **Of 100 million on eight cores: the scans.** [Standbys don't rest near the limit](shedding-only-what-does-not-fit.md), since a takeover would not fit, and so each report is scanned twice. [A steady scan](cheap-new-phones.md) costs about what it did.
+- **Of the feeds:** [no part stands out](what-a-feed-costs.md#the-second-attempt).

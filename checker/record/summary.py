@@ -38,7 +38,7 @@ def print_faults(history, epochs):
             f"{fault.get('lost', '-'):>5}",
             f"{max(waits, default=0):12.1f} s",
             f"{well - fault['healed']:9.1f} s",
-            f"{fault['woke']:5}",
+            f"{fault.get('woke', '-'):>5}",
         )
 
 
