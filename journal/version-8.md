@@ -10,8 +10,8 @@ No envelope changes its version. Nothing here is written or sent before `upgrade
 - A revoked key has no scope but its origins.
 - To the audit trail, at any version, a line that gives [the first time of a kind of id that is handed on](bug-leak-45-a-restore-loses-the-kind-of-id.md).
 - To a backup, at any version, the folder `places-copy/`.
-- To manifests, estimator 4; and tag 16, [doubted completeness](bug-cover-132-a-doubt-has-no-size.md), in place of tag 14 when some patch has a doubt with a size.
-- To the ledger, `version` in a decision: the cluster version of its scan; and the kind `NOTED` of a town that is short.
+- To manifests, estimator 4; and tag 16, [doubted completeness](bug-cover-132-a-doubt-has-no-size.md), in place of tag 14 when some patch has a doubt with a size. Its state may be `complete`.
+- To the ledger, `version` in a decision: the cluster version of its scan; and the kinds `NOTED` and [`SLIGHT`](bug-cover-143-a-slight-lack-is-kept-nowhere.md) of a town that is short.
 - To the ledger, a source's `bornMillis` and a sender's `walkedOut`, which [tell a neighbour from an heir](bug-cover-135-phones-that-walk-out-pass-for-a-handover.md).
 - To the ledger, a source's senders and a decision's doubts as [packed bytes](bug-core-64-many-parts-stop-the-counting.md).
 

@@ -81,16 +81,17 @@ public record Completeness(
    * large enough share. From cluster version 8.
    *
    * @param phones as held back
+   * @param state {@link State#COMPLETE} if its phones only add to those of other doubts
    */
   public record Doubt(long phones, State state) {
     public static final Doubt NONE = new Doubt(0, State.COMPLETE);
 
     /** Half of {@link #MOST_MISSING}, since the phones may be twice as many. */
-    private static final double MOST_DOUBTED = 0.01;
+    public static final double MOST_DOUBTED = 0.01;
 
     public Doubt {
-      if (phones < 0 || (phones == 0) != (state == State.COMPLETE)) {
-        throw new IllegalArgumentException("a doubt needs both phones and a state");
+      if (phones < 0 || (phones == 0 && state != State.COMPLETE)) {
+        throw new IllegalArgumentException("a doubt needs phones");
       }
     }
 
@@ -107,15 +108,16 @@ public record Completeness(
     private void write(Output out) {
       out.unsigned(phones);
       if (phones > 0) {
-        out.unsigned(STORED_STATES.indexOf(state) - 1);
+        out.unsigned(Math.floorMod(STORED_STATES.indexOf(state) - 1, STORED_STATES.size()));
       }
     }
 
     private static Doubt read(Input in) {
       int phones = in.count();
+      int states = STORED_STATES.size();
       return phones == 0
           ? NONE
-          : new Doubt(phones, STORED_STATES.get(1 + in.upTo(STORED_STATES.size() - 2)));
+          : new Doubt(phones, STORED_STATES.get((1 + in.upTo(states - 1)) % states));
     }
   }
 

@@ -32,7 +32,8 @@ class PatchScanTest {
       Parameters.defaults(new Bounds(9.62, 44.73, 10.38, 45.27), ClockSource.WALL);
   private static final Frame FRAME = Frame.of(PARAMETERS, PARAMETERS.initialRules());
   private static final Grid GRID = FRAME.grid();
-  private static final List<State> STATES = List.of(State.FALLEN, State.SHORT, State.UNKNOWN);
+  private static final List<State> STATES =
+      List.of(State.COMPLETE, State.FALLEN, State.SHORT, State.UNKNOWN);
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
 

@@ -57,6 +57,12 @@ final class CompletenessBuilder {
     if (listed.isEmpty()) {
       return plain;
     }
+    // A slight lack has no state, and so matters only beside a doubt.
+    if (!doubts.isEmpty()) {
+      shortfall.served.stream()
+          .filter(each -> each.state() == State.COMPLETE && each.phones() > 0)
+          .forEach(each -> each.ground().forEach(key -> list(key, each)));
+    }
     // Whoever weighs a loss against the phones beside it needs their numbers too.
     if (numbered()) {
       present.those(key -> listed.has(key.parent())).forEach(this::list);

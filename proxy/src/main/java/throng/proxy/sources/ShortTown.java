@@ -44,7 +44,12 @@ public record ShortTown(
      * A replaced run's are running out, and it is not awaited yet. This only notes how many it
      * kept. From cluster version 8.
      */
-    NOTED
+    NOTED,
+    /**
+     * It lacks too small a share to be doubted itself. What it lacks of the least only adds to the
+     * doubts beside it. From cluster version 8.
+     */
+    SLIGHT
   }
 
   /** Of a ledger that names no sources, and whose last epoch had so many phones. */
@@ -83,9 +88,11 @@ public record ShortTown(
         source, kind, level, longitude, latitude, least, lacking, due, kept, reachedMillis);
   }
 
+  /** With no worse a kind than {@link Kind#DOUBTED}. */
   ShortTown asDoubted() {
+    Kind next = kind == Kind.SLIGHT ? kind : Kind.DOUBTED;
     return new ShortTown(
-        source, Kind.DOUBTED, level, longitude, latitude, least, lacking, due, kept, reachedMillis);
+        source, next, level, longitude, latitude, least, lacking, due, kept, reachedMillis);
   }
 
   /** Having lost more, so that it has only so many. */

@@ -51,6 +51,7 @@ final class ShortTowns {
   private final EpochFacts facts;
   private final Patches patches;
   private final Grounds grounds;
+  private final ShortGround shortGround;
   private final List<SourceJudge> sources;
   private final Map<String, SourceJudge> byName;
   private final @Nullable Census census;
@@ -60,7 +61,7 @@ final class ShortTowns {
   /** The ground that is excluded now, by the slot since which it is. */
   private final Supplier<Map<Long, Set<PatchId>>> excluded = Suppliers.memoize(this::findExcluded);
 
-  private Map<Key, ShortTown> towns = new LinkedHashMap<>();
+  private final Map<Key, ShortTown> towns = new LinkedHashMap<>();
 
   private record Key(String source, Kind kind, PatchId patch) {}
 
@@ -89,6 +90,7 @@ final class ShortTowns {
     facts = grounds.facts;
     patches = grounds.patches;
     this.grounds = grounds;
+    shortGround = new ShortGround(grounds, this::now);
     this.sources = sources;
     byName = Maps.uniqueIndex(sources, SourceJudge::name);
     Census last = memory.census();
@@ -106,11 +108,9 @@ final class ShortTowns {
     if (towns.size() > MOST) {
       towns.entrySet().removeIf(each -> !isShort(each.getKey().patch, each.getValue()));
     }
-    for (PatchLevel level : List.of(PatchLevel.TILE, PatchLevel.SQUARE, PatchLevel.DISTRICT)) {
-      if (towns.size() > MOST) {
-        mergeUp(level);
-      }
-    }
+    // Slight ones go first, so that they make no doubt spread.
+    mergeUp(kind -> kind == Kind.SLIGHT);
+    mergeUp(any -> true);
   }
 
   /** The next epoch's {@link SourceMemory#towns}. */
@@ -286,7 +286,15 @@ final class ShortTowns {
             key.kind != Kind.NOTED && patches.beyondNoise(dents.of(key.patch), 1)
                 ? town.keeping(key.kind == Kind.LOST ? now(key.patch) : kept(source, key.patch))
                 : town);
-    List<PatchId> ground = where(dents, Math.min(DESERTED, allowed));
+    List<PatchId> ground = shortGround.where(dents, Math.min(DESERTED, allowed));
+    shortGround
+        .slight(dents, ground)
+        .forEach(
+            (patch, beyond) -> {
+              double kept = now(patch);
+              double due = kept + dents.of(patch);
+              await(patch, town(source.name(), Kind.SLIGHT, patch, kept + beyond, 0, due, kept));
+            });
     double inTowns = ground.stream().mapToDouble(dents::of).sum();
     boolean ofSource = inTowns > Subject.SLACK * (double) source.subject.heldPhones();
     for (PatchId patch : ground) {
@@ -391,40 +399,6 @@ final class ShortTowns {
     return dents;
   }
 
-  /** The smallest patches that account for some dents, and lack over a share of their phones. */
-  private List<PatchId> where(PatchSums dents, double allowed) {
-    PatchSums clear = patches.empty();
-    dents.forEach(
-        (key, dent) -> {
-          if (patches.beyondNoise(dent, 1)) {
-            clear.addUpwards(key, 0);
-            clear.put(key, dent);
-          }
-        });
-    return patches.footprint(clear).stream()
-        .filter(
-            key ->
-                clear.of(key) > allowed * (now(key) + clear.of(key))
-                    || lacksWhereThin(key, clear, allowed))
-        .sorted(Comparator.comparing(PatchId::level).thenComparingInt(PatchId::id))
-        .toList();
-  }
-
-  /**
-   * Whether a patch lacks that share without those of its children that show, or would show, it.
-   */
-  private boolean lacksWhereThin(PatchId patch, PatchSums dents, double allowed) {
-    double floor = patches.noise().floor();
-    List<PatchId> full =
-        patches.children(patch).stream()
-            .filter(key -> allowed * now(key) > floor || dents.of(key) > 0)
-            .toList();
-    double dent =
-        dents.of(patch) - full.stream().mapToDouble(key -> Math.max(floor, dents.of(key))).sum();
-    double phones = now(patch) - full.stream().mapToDouble(this::now).sum();
-    return patches.beyondNoise(dent, full.size()) && dent > allowed * (phones + dent);
-  }
-
   private ShortTown town(
       String source,
       Kind kind,
@@ -437,11 +411,19 @@ final class ShortTowns {
         patches.grid(), patch.level(), patches.box(patch), source, kind, least, lacking, due, kept);
   }
 
+  private void mergeUp(Predicate<Kind> kinds) {
+    for (PatchLevel level : List.of(PatchLevel.TILE, PatchLevel.SQUARE, PatchLevel.DISTRICT)) {
+      if (towns.size() > MOST) {
+        mergeUp(level, Maps.filterKeys(towns, key -> kinds.test(key.kind)));
+      }
+    }
+  }
+
   /** Awaits those of a level in their parents, which must gain as many phones. */
-  private void mergeUp(PatchLevel level) {
+  private void mergeUp(PatchLevel level, Map<Key, ShortTown> some) {
     Map<Key, Double> gains = new LinkedHashMap<>();
     Map<Key, Double> beyondCensus = new HashMap<>();
-    towns.forEach(
+    some.forEach(
         (key, town) -> {
           PatchId patch = key.patch.level() == level ? key.patch.parent() : key.patch;
           double gain = Math.max(0, town.least() - now(key.patch));
@@ -450,7 +432,7 @@ final class ShortTowns {
           beyondCensus.merge(
               merged, Math.max(0, town.least() - had.get().of(key.patch)), Double::sum);
         });
-    towns = new LinkedHashMap<>();
+    some.clear();
     gains.forEach(
         (key, gain) -> {
           // Under shedding, those that lack phones by chance are beside others that have as many
@@ -477,7 +459,12 @@ final class ShortTowns {
   void serve(Shortfall shortfall) {
     towns.forEach(
         (key, town) -> {
-          if (isShort(key.patch, town)) {
+          if (!isShort(key.patch, town)) {
+            return;
+          }
+          if (key.kind == Kind.SLIGHT) {
+            shortfall.doubt(Set.of(key.patch), State.COMPLETE, any -> town.least() - town.kept());
+          } else {
             SourceJudge source = byName.get(town.source());
             // One that lacks so few was found by its thin ground, which may be any of its source's.
             boolean thin = town.kept() > (1 - MOST_MISSING) * town.due();
@@ -492,11 +479,13 @@ final class ShortTowns {
     for (SourceJudge source : sources) {
       List<SenderJudge> fallen = source.fallenSenders();
       PatchSums dents = fallen.isEmpty() ? patches.empty() : fewer(source);
-      List<PatchId> ground = where(dents, MOST_MISSING);
+      List<PatchId> ground = shortGround.where(dents, MOST_MISSING);
       if (!ground.isEmpty()) {
         shortfall.doubt(Set.copyOf(ground), State.FALLEN, dents::of);
         fallen.forEach(source::blameFall);
       }
+      PatchSums slight = shortGround.slight(dents, ground);
+      shortfall.doubt(Set.copyOf(slight.those(any -> true)), State.COMPLETE, slight::of);
     }
   }
 

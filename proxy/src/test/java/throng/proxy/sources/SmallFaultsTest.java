@@ -10,8 +10,10 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Box;
+import throng.model.Completeness;
 import throng.model.Coverage;
 import throng.proxy.sources.TileWorld.Run;
 
@@ -98,6 +100,37 @@ class SmallFaultsTest {
     }
   }
 
+  /** The town lacks 1.75%, and the village under 1% of both. Together they lack 2.5%. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aTownsSlightLackAddsToThatOfTheVillageBesideIt(boolean closes, boolean inOneDeploy) {
+    int town = tile(1, 0);
+    Box both = span(VILLAGE, town);
+    for (int secret = 0; secret < SECRETS; secret++) {
+      TileWorld world = new TileWorld(secret);
+      Run run = city(world).with(town, 40_000).with(VILLAGE, 800);
+      world.live(4);
+      if (inOneDeploy) {
+        run = world.deploy(run, closes, Map.of(town, 700, VILLAGE, 340));
+      } else {
+        run = world.deploy(run, closes, town, 700);
+        world.live(40);
+        assertThat(world.stated).last().isEqualTo(Completeness.COMPLETE);
+        run = world.deploy(run, closes, VILLAGE, 340);
+      }
+      int from = world.stated.size();
+      world.live(60);
+
+      assertThat(world.readings(both, from)).doesNotContain(Coverage.COMPLETE);
+      assertThat(world.readings(GRID.tileBox(town), from)).containsOnly(Coverage.COMPLETE);
+      assertThat(world.readings(CITY, from)).containsOnly(Coverage.COMPLETE);
+
+      run.with(town, 700);
+      world.live(2);
+      assertThat(world.readings(both, from)).last().isEqualTo(Coverage.COMPLETE);
+    }
+  }
+
   /** The rest of the service area's lack is too small to show, and is in a full district. */
   @Test
   void aVillageThatShowsItsLackDoubtsNoThinGroundElsewhere() {
@@ -138,6 +171,11 @@ class SmallFaultsTest {
     assertThat(world.readings(CITY, 0)).last().isEqualTo(Coverage.COMPLETE);
     assertThat(world.readings(GRID.extent(), 0)).last().isEqualTo(Coverage.COMPLETE);
     assertThat(world.readings(GRID.tileBox(VILLAGE), 0)).last().isNotEqualTo(Coverage.COMPLETE);
+  }
+
+  private static Box span(int westTile, int eastTile) {
+    Box west = GRID.tileBox(westTile);
+    return new Box(west.west(), west.south(), GRID.tileBox(eastTile).east(), west.north());
   }
 
   private static Run city(TileWorld world) {
