@@ -300,6 +300,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-91: a watch of 99,900 listed places is refused](bug-core-91-a-watch-of-a-long-list-is-refused.md)
 - [core-92: a spell in which all links are thin sheds six epochs, and makes none timely](bug-core-92-a-thin-spell-sheds-six-epochs.md)
 - [core-93: a proxy whose certificate has expired keeps its vote](bug-core-93-an-expired-proxy-keeps-its-vote.md)
+- [core-94: a scrub can take a new term for damage](bug-core-94-a-scrub-takes-a-new-term-for-damage.md)
 
 ### Feeds
 

@@ -1,6 +1,7 @@
 package throng.ledger.ratis;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -66,7 +67,9 @@ record LedgerScrub(LedgerFiles folder, RaftServer.Division division) {
     try (Reader in = Files.newBufferedReader(folder.log().resolve("raft-meta"))) {
       saved.load(in);
     }
-    if (!Long.toString(term).equals(saved.get("term")) || !saved.containsKey("votedFor")) {
+    // Ratis writes a new term to the file before it tells of it.
+    Long savedTerm = Longs.tryParse(saved.getProperty("term", ""));
+    if (savedTerm == null || savedTerm < term || !saved.containsKey("votedFor")) {
       throw new IOException("raft-meta lacks term " + term + " or its vote");
     }
   }

@@ -76,6 +76,19 @@ class LedgerScrubTest {
   }
 
   @Test
+  void aTermThatIsSavedButNotYetInForceIsNoDamage() throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      cluster.commit("before");
+      cluster.awaitAgreement();
+      Proxy follower = cluster.votersBut(cluster.leader()).get(0);
+      Files.writeString(
+          follower.files("raft-meta").get(0), "term=" + Long.MAX_VALUE + "\nvotedFor=\n");
+
+      assertThat(follower.ledger().scrub().join()).isEmpty();
+    }
+  }
+
+  @Test
   void soundFilesPassWhileEntriesSnapshotsAndLeadersComeAndGo() throws Exception {
     try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
       CompletableFuture<Void> over = new CompletableFuture<>();
