@@ -28,7 +28,7 @@ We had blamed [the time of a takeover](a-hundred-million-phones.md#what-stands-i
 | The takeover | A shard that this proxy would now tally gets a tallier's early scans, at once (`EarlyScans`). Its scan goes before the usual ones, on up to twice the threads, so that nine such shards on seven threads don't take two rounds (`Cores`). |
 | Strays | A tally scans what it has while it fetches the rest (`Tallier`). |
 | The close | No standby begins a scan near it. Phones with no row are settled as long before it as that last took, from 0.8 to 2 s. |
-| Resting | A copied table rests from the moment that it arrives. A journal waits a second for a busy link, and only a second miss within six epochs ends the rest. After half a second, three come at once from a tallier. |
+| Resting | A copied table rests from the moment that it arrives. A journal is given up if its link is busy, but only a second miss within six epochs ends the rest. After half a second, three come at once from a tallier. |
 | Who tallies (`TallyPlan`) | A holder of the last decision, and one that is not warming up. A sixteenth of the rows makes no difference, since those are fetched sooner than a shard changes hands. |
 | Copies (`CopyPace`) | Those that no epoch waits for stop from a second before the close until it is published, or for 4 s at most. While the proxy scans they go a part at a time, for a quarter of the time. Otherwise four go at once, if their parts are quick. |
 | Relief | Once a decision names both of a shard's usual holders, no other proxy makes its table, unless it was itself late. They may then have been named without it. |
@@ -100,5 +100,17 @@ On separate machines, six proxies with 300 million phones must each send 103 MB 
 On `2b1bc60b`, the survivors of a loss scanned 174 shards as standbys, where the test allows 31. `FaultSimulationTest` passed 40 seeds of each case with every standby resting.
 
 The first rule of relief left out the proxy that was late. One pause of 1.6 s during a return then had the next epoch wait for 20 tables, and a report took 19.6 s. It is now a case of `ReturningSiteTest`.
+
+For a while a journal waited up to a second for a busy link, so that a pause would cost no scan. The runs above with the later changes had that wait. On a thin link the queue clears now and then, and journals filled each gap that parcels needed.
+`SlowNodeTest.norDoThoseOfRestingStandbys` showed it, with the leader's links at 60% of the load. Over 60 seeds of that case:
+
+| A journal that finds its link busy | Seeds over the test's 14 s | Over 15 s | Slowest, in seconds |
+|---|---|---|---|
+| Is given up, and ends the rest (`41d27584`) | 3 | 0 | 14.3 |
+| Waits up to a second each time | 6 | 2 | 15.6 |
+| Waits only within a second of the first such look | 3 | 0 | 14.6 |
+| **Is given up, and a second miss ends the rest** | 2 | 0 | 14.1 |
+
+So the wait is gone. A pause can again cost a standby one epoch's scans, but not six. That cost was not timed.
 
 Moving tables by and by uncovered a wrong forecast: a proxy that handed its smallest tables back first took the rest for growth, and shed for good. `OutOfRoomTest` showed it.

@@ -27,9 +27,6 @@ import throng.proxy.wire.JournalProtocol.PageRequest;
  * that takes long.
  */
 final class JournalFetcher {
-  /** Calls queue for so long behind a collection of garbage, on a link that has room. */
-  private static final long MOMENT_MILLIS = 1000;
-
   /** Pages in a row take their time for the round trips, and leave the link mostly idle. */
   private static final int MOST_AT_ONCE = 3;
 
@@ -45,9 +42,6 @@ final class JournalFetcher {
 
   /** By tallier, the ends of the last fetches that were asked for, oldest first. */
   private final Map<String, Deque<CompletableFuture<?>>> lastFetches = new HashMap<>();
-
-  /** By tallier, since when every fetch has found calls queueing on its link. */
-  private final Map<String, Long> backedUpSince = new HashMap<>();
 
   /** By shard. */
   private final Multimap<Integer, CompletableFuture<Optional<Journal>>> awaited =
@@ -118,19 +112,11 @@ final class JournalFetcher {
       Journal journal,
       CompletableFuture<Optional<Journal>> result) {
     // Parcels need the link more, and a scan can take a journal's place.
-    if (result.isDone()) {
+    // It does not wait for the queue to clear: on a thin link, it would fill each gap.
+    if (result.isDone() || peers.links().isBackedUp(tallier)) {
+      result.complete(Optional.empty());
       return;
     }
-    if (peers.links().isBackedUp(tallier)) {
-      long since = backedUpSince.computeIfAbsent(tallier, unused -> loop.runningMillis());
-      if (loop.runningMillis() - since < MOMENT_MILLIS) {
-        loop.schedule(Loop.TURN_MILLIS, () -> ask(tallier, epoch, table, journal, result));
-      } else {
-        result.complete(Optional.empty());
-      }
-      return;
-    }
-    backedUpSince.remove(tallier);
     loop.when(
         peers.call(tallier, JournalProtocol.FETCH, new PageRequest(epoch, table, journal.size())),
         page -> {
