@@ -550,6 +550,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-140: opt-outs after a parcel was packed make its source incomplete](bug-cover-140-repacked-opt-outs-doubt-the-source.md)
 - [cover-141: a source that closes is missed though another has all its phones](bug-cover-141-a-spare-source-is-missed.md)
 - [cover-142: three kinds of invalid row have 1% each](bug-cover-142-three-kinds-of-invalid-row.md)
+- [cover-143: a city's slight lack and a village's doubt add up to a short `true`](bug-cover-143-a-slight-lack-is-kept-nowhere.md)
+- [cover-144: a village that has all its phones back can flicker `null`](bug-cover-144-a-whole-village-flickers.md)
 
 ### Leaks and ways in
 
