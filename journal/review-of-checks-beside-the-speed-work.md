@@ -38,3 +38,25 @@ A successor lacked 700 of a city's 40,000 phones, and 340 of a village's 800. Th
 By reading, the city's lack is forgotten for being under 2%, and [the village's](bug-cover-132-a-doubt-has-no-size.md) is under 1% of the area.
 
 1.2 million spellings of phone numbers were hashed or refused exactly as in 0.7.0.
+
+## A second review, from b28c6c92
+
+Another model, which wrote none of these, read them. It ran no real processes.
+
+| Check | Verdict |
+|---|---|
+| `NewPhonesTest`, `RandomLeapsTest` | As strict again. The failures were the system's. Two cheap leaps stay marked. |
+| `OutOfRoomTest` | As strict; the test was at fault. Its share fell from 20–60% to 10–30%, which is as many phones of a doubled load. The visitors that it leaves out were on the heap before. |
+| `ShedSilentPhonesTest` | As strict; the test was at fault. Its smaller account holds as many phones, to 2%. |
+| `MemoryAccountTest` | As strict in bytes. |
+| `VisitorMemoryTest` | Its full epoch is back; the system was at fault. A phone's least charge fell from 144 bytes to 120, as two copies went. **It covers only `-Xmx`.** With no option, three tenths of such an epoch fit, by the formulas. No test shows that. |
+| `FullProxiesIT` | The same load, but **half the overload:** 2.1–2.6 times the limit, for 4.3–5.4. Its failure was the system's. The new slack could hide a leak of 200 MB. |
+| `ProxyMemoryTest` | It follows that slack, but lost its case of `MaxHeapSize`. |
+| `QuestionSchedulerTest` | Restored. Its loosening had hidden a full heap. |
+| `history.py`, `FastClockTest` | As at 2b1bc60b, with core-65 marked. |
+| All others | Stricter, or only new cases or printing. |
+
+I found no mistake in 030dec3c or 65d21189.
+
+- **57c7cbbd:** if the same runs go on, growth elsewhere again hides a town's loss of under 15%. That is among the unseen losses, but the promise that it adds says `null`. That holds only if the total falls.
+- **50ee358c:** the scrub accepts any later term, so it misses one that damage has raised. Reading again after a pause would tell them apart.
