@@ -69,6 +69,21 @@ These are 14 epochs of the run of 220 million, with no fault.
 
 In that run's last minute the proxies' cores spent 14% computing, 12% in the kernel and tunnels, and 70% waiting; the hosts took 2%. The last scan was mostly one proxy's, the same in each epoch.
 
+## The city
+
+`bench --rough --history 14d --places 300 --board`, three of each in turn, on 32 EPYC cores. No count failed, and every checked answer was right. The first old run's host was busy.
+
+| | 0.7.0 | `2432fc64` |
+|---|---|---|
+| Million phones a core | 1.94, 1.82, 1.93 | 1.78, 1.91, 1.86 |
+| The proxies' cores | 0.64, 0.69, 0.67 | 0.66, 0.65, 0.66 |
+| The gateway's | 1.00, 1.10, 1.00 | 0.97, 0.94, 0.97 |
+| Storage's | 0.42, 0.41, 0.40 | 0.62, 0.51, 0.53 |
+| Count p99, ms | 13.5, 14.8, 11.0 | 12.4, 11.3, 12.2 |
+| A board, ms | 161, 188, 135 | 98, 87, 89 |
+
+So the board is quicker, and a core serves no more than in 0.7.0. Most of [what the fixes had cost](cost-of-0.8.0.md) is won back, and storage still takes a quarter more. Two small gains were undone after that commit: rarer probes, and reading light bodies in groups.
+
 ## What stands in the way
 
 - **Of 300 million: the links.** Six proxies must each send 103 MB/s of copies alone, by count, beside journals and the tables that restore a second holder. The slowest machine sent 85. Smaller rows between proxies would help, and were not tried.
