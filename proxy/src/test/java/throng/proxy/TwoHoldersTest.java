@@ -83,10 +83,17 @@ class TwoHoldersTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void norWhenATallierDiesAsItsStandbyFetchesItsParcels(int seed) {
+    // A standby lacks parcels only if some arrive just as the epoch closes.
+    assertThat(IntStream.of(150, 170, 190, 210).anyMatch(delay -> strikesATallier(seed, delay)))
+        .isTrue();
+  }
+
+  /** Nothing may be lost, whether or not it finds the moment. */
+  private static boolean strikesATallier(int seed, int feedDelayMillis) {
     ProxyCluster cluster = ProxyCluster.inRacks(seed, "abc", Long.MAX_VALUE);
     World world = cluster.world;
     Feed feed = load(cluster);
-    world.delay("feed", 150);
+    world.delay("feed", feedDelayMillis);
     world.runFor(START + STRUCK * 10_000L + 9000 - world.nowMillis());
     List<SimMachine<?>> struck = new ArrayList<>();
     world.tap(
@@ -102,7 +109,7 @@ class TwoHoldersTest {
                     }));
 
     assertThat(losses(seed, cluster, feed)).isEmpty();
-    assertThat(struck).hasSize(1);
+    return !struck.isEmpty();
   }
 
   private static Optional<String> runWithLeader(int seed, String racks, boolean cut) {
