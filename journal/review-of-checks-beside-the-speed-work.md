@@ -60,3 +60,8 @@ I found no mistake in 030dec3c or 65d21189.
 
 - **57c7cbbd:** if the same runs go on, growth elsewhere again hides a town's loss of under 15%. That is among the unseen losses, but the promise that it adds says `null`. That holds only if the total falls.
 - **50ee358c:** the scrub accepts any later term, so it misses one that damage has raised. Reading again after a pause would tell them apart.
+
+## A third review: `TwoHoldersTest`
+
+After 030dec3c, one seed of `norWhenATallierDiesAsItsStandbyFetchesItsParcels` lost nothing, but never met the moment for its kill, and so failed. It now tries longer delays of the feed until it does.
+A third model read that, and found the test at fault and its replacement as strict: the old case runs first, no run may lose anything, and each seed must strike. It did not trace that seed.
