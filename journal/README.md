@@ -301,6 +301,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-92: a spell in which all links are thin sheds six epochs, and makes none timely](bug-core-92-a-thin-spell-sheds-six-epochs.md)
 - [core-93: a proxy whose certificate has expired keeps its vote](bug-core-93-an-expired-proxy-keeps-its-vote.md)
 - [core-94: a scrub can take a new term for damage](bug-core-94-a-scrub-takes-a-new-term-for-damage.md)
+- [core-95: ids that keep changing can be shed to half of what fits](bug-core-95-changing-ids-shed-more-than-they-must.md)
 
 ### Feeds
 

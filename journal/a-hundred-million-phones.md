@@ -1,6 +1,6 @@
 # A hundred million phones on eight cores
 
-**The target is missed.** It is 100 million phones with every gate held, at 25 million a core and 360 ns a report. [At 40 million](../docs/reference/benchmarks.md#a-country-on-eight-cores), on a quiet host, a core now serves 13.4 million where it served 10.1.
+**The target is missed.** It is 100 million phones with every gate held, at 25 million a core and 360 ns a report. At 40 million, on a quiet host, a core now serves 13.4 million where it served 10.1.
 
 ## The account
 

@@ -69,6 +69,25 @@ These are 14 epochs of the run of 220 million, with no fault.
 
 In that run's last minute the proxies' cores spent 14% computing, 12% in the kernel and tunnels, and 70% waiting; the hosts took 2%. The last scan was mostly one proxy's, the same in each epoch.
 
+## The country
+
+`bench --rough --city country --phones 60000000 --storage 12 --server-cpus 0-7 --warmup 130s --duration 50s --samples 3 --seed 733`, with the kill, three of each in turn. No measured count failed, and every checked answer was right.
+
+| | 0.7.0 | `6eb4375a` |
+|---|---|---|
+| Every gate held | No, yes, no | Yes, yes, yes |
+| Reports served, % | 92.7, 100, 100 | 100, 100, 100 |
+| The first whole epoch | 17, 12, 6 | 5, 5, 5 |
+| Million phones a core | 10.8, 13.8, 14.3 | 15.3, 15.7, 14.4 |
+| The proxies' ns a report | 909, 664, 663 | 623, 610, 664 |
+| Their resident bytes a phone | 485, 457, 472 | 429, 425, 431 |
+| Count p99, ms | 45.5, 19.3, 23.2 | 14.3, 13.3, 16.6 |
+| The slowest report to be countable, s | 15.1, 13.4, 13.0 | 13.4, 12.7, 14.2 |
+| Counts refused in the warm-up | 5,849, 2,925, 3,819 | 3,260, 0, 2,024 |
+
+On a quiet host 0.7.0 can serve 60 million too, so **the gain is mostly in how surely and how soon.** A core serves 11% more at the median, which is less than the old runs differ among themselves.
+An earlier commit of this work overshot at 70 million, and was 59 s late. [The guards against that](shedding-only-what-does-not-fit.md) have run only in models.
+
 ## The city
 
 `bench --rough --history 14d --places 300 --board`, three of each in turn, on 32 EPYC cores. No count failed, and every checked answer was right. The first old run's host was busy.
