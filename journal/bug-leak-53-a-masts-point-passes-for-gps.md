@@ -6,7 +6,7 @@
 
 **Four decimals: open.** Such a point is 11 m across, so a crowd can share it, and it is never judged. `SharedPointsTest.morePhonesThanCanStandOnFourDecimalsDoNotPass` is expected to fail.
 
-**An attempt that failed.** A real crowd spills onto the eight points around it, and a mast's does not. So a shared point of four decimals was refused unless two phones had reported around it ([the patch](../retired/spilling-crowds.patch)).
+**An attempt that failed.** A real crowd spills onto the eight points around it, and a mast's does not. So a shared point of four decimals was refused unless two phones had reported around it (`retired/spilling-crowds.patch`).
 Each row is 200 trials of 300 phones in one carry, through `SharedPoints` alone.
 
 | Phones | Passed, on average | Trials with a refusal |
