@@ -103,6 +103,16 @@ An earlier commit of this work overshot at 70 million, and was 59 s late. [The g
 
 So the board is quicker, and a core serves no more than in 0.7.0. Most of [what the fixes had cost](cost-of-0.8.0.md) is won back, and storage still takes a quarter more. Two small gains were undone after that commit: rarer probes, and reading light bodies in groups.
 
+## Against the first version
+
+`bench --warmup 60s --duration 40s --samples 5`: four million punctual phones, and no history. The two ran side by side three times, on eight Xeon cores each, while the feeds were timed on the others. No checked answer was wrong.
+
+| | `3152165a` | `024d3080` |
+|---|---|---|
+| Million phones a core | 1.49, 1.04, 1.25 | 2.52, 1.81, 2.29 |
+| The proxies' cores | 0.56, 0.82, 0.65 | 0.73, 0.92, 0.79 |
+| Count p99, ms | 145, 706, 259 | 7, 307, 12 |
+
 ## What stands in the way
 
 - **Of 300 million: the links.** Six proxies must each send 103 MB/s of copies alone, by count, beside journals and the tables that restore a second holder. The slowest machine sent 85. Smaller rows between proxies would help, and were not tried.

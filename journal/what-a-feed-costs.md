@@ -80,6 +80,13 @@ There a warm row took 2.0 µs, and no function had over 6% of it. Parts were als
 | Input is read 64 kB at a time | Not timed apart |
 | **Together** | **2,028 ns became 1,771,** in one run |
 
+The finished code then ran beside 0.7.0 three times, at 200,000 rows a second each, while other benchmarks had half of the machine. These are the 20 s after a warm-up of 40 s, and include the compilers.
+
+| ns a row | 0.7.0 | Now |
+|---|---|---|
+| CSV | 1,717, 2,112, 1,820 | 1,537, 1,855, 1,587 |
+| A topic of JSON | 2,675, 2,467, 1,950 | 2,430, 2,182, 1,900 |
+
 | What lost | Why |
 |---|---|
 | Numbers, times and JSON by the word, with no branch on a field's length (`retired/`) | Five numbers took 105 to 171 ns for 57, and a JSON record 290 for 233. The guess was that mispredicted ends of loops are the cost. Each word needs its own checks of bounds, and the fields are too short to repay them. |
